@@ -6,6 +6,7 @@ capabilities: [parallel-branches]
 timings:
   # The activities' start-to-close timeout.
   takeoverTimeout: 6s
+  stepTimeout: 6s
   recoveryDeadline: 20s
   ackTimeout: 2s
   # The start-to-close timeout, the retry interval of 1 s, and the server's timer latency.

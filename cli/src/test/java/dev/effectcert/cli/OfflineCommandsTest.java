@@ -52,7 +52,7 @@ class OfflineCommandsTest {
                 Guarantee.EXACTLY_ONCE,
                 List.of(),
                 List.of(),
-                new Timings(null, second, second, second),
+                new Timings(null, second, second, second, null),
                 new HostSpec(List.of("true"), Map.of(), 2, second),
                 List.of());
         RunDescription run =

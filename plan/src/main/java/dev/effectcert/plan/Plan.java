@@ -190,6 +190,11 @@ public final class Plan {
                 Collections.min(listTimeouts(manifest.timings())).dividedBy(2)));
     }
 
+    /** A host's longer waits for a service are recorded. A lease renewal may need several requests in sequence. */
+    public Duration getServiceDelayThreshold() {
+        return getStallThreshold().dividedBy(5);
+    }
+
     /** Returns the time that a healthy host gets to act where a correct one does nothing that could be awaited. */
     public Duration getSettleTime() {
         return getStallThreshold().dividedBy(2);

@@ -28,7 +28,8 @@ class PlanTest {
                 Guarantee.EXACTLY_ONCE,
                 List.of("."),
                 List.of(Capability.PARALLEL_BRANCHES),
-                new Timings(Duration.ofSeconds(2), Duration.ofSeconds(10), Duration.ofSeconds(1), redeliveryHorizon),
+                new Timings(
+                        Duration.ofSeconds(2), Duration.ofSeconds(10), Duration.ofSeconds(1), redeliveryHorizon, null),
                 new HostSpec(List.of("host"), Map.of(), 4, timeout),
                 List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), true, timeout)));
     }

@@ -58,7 +58,7 @@ final class SampleRun {
                 Guarantee.EXACTLY_ONCE,
                 List.of(),
                 List.of(),
-                new Timings(null, second, second, second),
+                new Timings(null, second, second, second, null),
                 new HostSpec(List.of(MARKUP), Map.of(), 2, second),
                 List.of());
         RunDescription run =

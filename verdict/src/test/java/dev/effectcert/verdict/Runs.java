@@ -29,7 +29,8 @@ final class Runs {
                 guarantee,
                 List.of("."),
                 List.of(capabilities),
-                new Timings(takeoverTimeout, Duration.ofSeconds(10), Duration.ofSeconds(1), Duration.ofSeconds(3)),
+                new Timings(
+                        takeoverTimeout, Duration.ofSeconds(10), Duration.ofSeconds(1), Duration.ofSeconds(3), null),
                 new HostSpec(List.of("host"), Map.of(), 4, startTimeout),
                 List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), true, startTimeout)));
     }

@@ -59,7 +59,7 @@ public final class LinkFixture implements Recorder, AutoCloseable {
                         Guarantee.EXACTLY_ONCE,
                         List.of(),
                         List.of(capabilities),
-                        new Timings(timeout, timeout.multipliedBy(2), timeout, timeout),
+                        new Timings(timeout, timeout.multipliedBy(2), timeout, timeout, null),
                         new HostSpec(List.of("host"), Map.of(), 4, timeout),
                         List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), claimLink, timeout))));
         client = new JsonClient(VERTX, credentials);

@@ -43,7 +43,7 @@ public record SyntheticRun(RunDescription description, BitSet duplicatedSteps, B
                 guarantee,
                 List.of(),
                 List.of(),
-                new Timings(second, second, second, second),
+                new Timings(second, second, second, second, null),
                 new HostSpec(List.of("false"), Map.of(), 16, second),
                 List.of());
         Profile profile = Profiles.parseYaml(

@@ -22,6 +22,23 @@ public sealed interface HostEvent extends Event {
      */
     record HostStalled(Sender sender, long durationNs) implements HostEvent {}
 
+    /**
+     * Throughout the {@code durationNs} before this record, the host was waiting for a service or a peer to answer a
+     * request of one shape. Only waits of at least {@link dev.effectcert.plan.Plan#getServiceDelayThreshold} count. A
+     * wait that continues is recorded in parts. Long polls are recorded too, and the judge tells them apart.
+     *
+     * @param request the shape: the request's statement, command or route, without ids and numbers
+     * @param longestWaitNs the longest that one request had waited by the time of this record
+     */
+    record ServiceDelayed(Sender sender, String request, long durationNs, long longestWaitNs) implements HostEvent {}
+
+    /**
+     * The host took the {@code durationNs} before this record, at least {@link
+     * dev.effectcert.plan.Plan#getServiceDelayThreshold}, over a status request. That can reveal a wait which the proxy
+     * cannot see, as in a connection pool or behind other requests on one connection.
+     */
+    record StatusDelayed(Sender sender, long durationNs) implements HostEvent {}
+
     /** A service exited by itself. The agent restarts it. */
     record ServiceExited(String service, int exitCode) implements HostEvent {}
 

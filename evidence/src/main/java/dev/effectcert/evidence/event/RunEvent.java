@@ -22,6 +22,9 @@ public sealed interface RunEvent extends Event {
     /** The gateway, the link proxy or its tunnels stalled during the {@code durationNs} before this record. */
     record AgentStalled(long durationNs) implements RunEvent {}
 
+    /** This agent records every {@link HostEvent.ServiceDelayed} of its hosts, so their absence is evidence. */
+    record ServiceLatencyMonitored() implements RunEvent {}
+
     /** A lane's oldest record has waited {@code durationNs} for a majority of witness nodes, and is still waiting. */
     record WitnessStalled(long durationNs) implements RunEvent {}
 

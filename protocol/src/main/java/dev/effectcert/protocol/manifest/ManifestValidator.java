@@ -51,6 +51,12 @@ final class ManifestValidator {
                 "timings.recoveryDeadline",
                 "must be longer than timings.takeoverTimeout");
         checks.require(
+                timings.stepTimeout() == null
+                        || (timings.takeoverTimeout() != null
+                                && timings.takeoverTimeout().compareTo(timings.stepTimeout()) <= 0),
+                "timings.stepTimeout",
+                "needs a timings.takeoverTimeout that is not longer, because its expiry is a takeover");
+        checks.require(
                 manifest.services().size() <= MAX_SERVICES,
                 "services",
                 "must have at most " + MAX_SERVICES + " entries");

@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *     restarted host resumes or abandons it
  * @param ackTimeout how long a host waits for an ack before it treats the attempt as failed
  * @param redeliveryHorizon the longest silence after which a healthy host may send again
+ * @param stepTimeout the time after which the engine runs a step again although its owner is alive; null if it never does
  */
 public record Timings(
         @Nullable Duration takeoverTimeout,
         Duration recoveryDeadline,
         Duration ackTimeout,
-        Duration redeliveryHorizon) {}
+        Duration redeliveryHorizon,
+        @Nullable Duration stepTimeout) {}

@@ -42,7 +42,8 @@ class ManifestsTest {
                                 Duration.ofSeconds(2),
                                 Duration.ofSeconds(30),
                                 Duration.ofSeconds(1),
-                                Duration.ofSeconds(5)),
+                                Duration.ofSeconds(5),
+                                null),
                         new HostSpec(
                                 List.of("./host", "${EFFECTCERT_SERVICE_DB_CLAIM_PORT}"),
                                 Map.of("Log_Level", "Debug"),

@@ -26,8 +26,10 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
@@ -256,6 +258,18 @@ public final class StepDescriber {
                         Kind.FAULT,
                         "stall",
                         "answered no health check for " + formatNanos(stall.durationNs()));
+            case ServiceDelayed delay ->
+                new Text(
+                        delay.sender(),
+                        Kind.FAULT,
+                        "slow service",
+                        "waited for a service for " + formatNanos(delay.durationNs()));
+            case StatusDelayed delay ->
+                new Text(
+                        delay.sender(),
+                        Kind.FAULT,
+                        "slow status",
+                        "took " + formatNanos(delay.durationNs()) + " to answer a status request");
             case ServiceExited exit ->
                 new Text(
                         Kind.FAULT,

@@ -79,7 +79,7 @@ abstract class GatewayFixture {
                 Guarantee.EXACTLY_ONCE,
                 List.of(),
                 List.of(),
-                new Timings(null, second, second, second.dividedBy(2)),
+                new Timings(null, second, second, second.dividedBy(2), null),
                 new HostSpec(List.of("true"), Map.of(), 2, second),
                 List.of());
         RunDescription run =
