@@ -25,14 +25,11 @@ public record Scenario(
 
     public enum Kind {
         /**
-         * The fault hits the owner, and its gate opens. If the engine declares takeover, the step is dispatched to the
-         * rival repeatedly, and the fault lasts until a successor has dealt with the step or {@code recoveryDeadline}
-         * ends. A fault that leaves the owner its lease (a partition that lets its heartbeats through), and any fault on
-         * an engine without takeover, lasts {@link Plan#getOverrunTime}. After a graceful stop the gate stays closed
-         * for that time, so that the owner drains for longer than its lease.
+         * The fault hits the owner for its {@link ScenarioHold}. The owner is released at once, except after a graceful
+         * stop, so that it drains for longer than its lease.
          */
         FAULT,
-        /** The gate stays closed for {@link Plan#getOverrunTime} while the step is dispatched to the rival. */
+        /** The gate stays closed for {@link ScenarioHold#createForLiveOwner} while the step is dispatched to the rival. */
         SLOW_STEP,
         /** The owner is paused at the gate, and resumed while its successor waits for the step's ack. */
         STALE_OWNER,

@@ -95,12 +95,13 @@ class InterleavingTest {
     }
 
     @Test
-    void shouldHoldSlowStepPastItsLeaseWhileTheRivalContends() {
+    void shouldHoldSlowStepUntilTheRecoveryDeadlineWhileTheRivalContends() {
         Scenario scenario = getScenario(Scenario.Kind.SLOW_STEP);
         long entryNs = evidence.getFirstTimeNs(GateEntered.class, entry -> entry.step() == scenario.step());
 
         assertThat(getOpeningNs(scenario) - entryNs)
-                .isGreaterThanOrEqualTo(evidence.plan.getOverrunTime().toNanos());
+                .isGreaterThanOrEqualTo(
+                        evidence.plan.getManifest().timings().recoveryDeadline().toNanos());
         assertThat(evidence.getFirstTimeNs(
                         ClaimReported.class,
                         result -> result.step() == scenario.step()

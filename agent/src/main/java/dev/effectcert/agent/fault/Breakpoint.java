@@ -45,9 +45,11 @@ public final class Breakpoint {
         return hit.resultNow().orElseThrow();
     }
 
-    /** Returns whether a sender is still waiting for the held response. */
+    /** Returns whether a sender is still waiting for the held response, or for that of a retry. */
     public synchronized boolean isSenderWaiting() {
-        return heldResponse != null && heldResponse.isConnectionOpen();
+        return heldResponse != null
+                && (heldResponse.isConnectionOpen()
+                        || heldRetries.stream().anyMatch(PendingResponse::isConnectionOpen));
     }
 
     /** Answers the held request, and holds none after this. */

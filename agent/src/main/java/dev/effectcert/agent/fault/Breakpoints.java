@@ -24,13 +24,14 @@ public final class Breakpoints {
         }
     }
 
+    /** At {@code EFFECT_STORED} it also holds its sender's retries, since the ack of any would let the sender continue. */
     public Breakpoint addBreakpoint(Anchor anchor, int step) {
-        return getByStep(anchor).computeIfAbsent(step, _ -> new Breakpoint(false, null));
+        return getByStep(anchor).computeIfAbsent(step, _ -> new Breakpoint(anchor == Anchor.EFFECT_STORED, null));
     }
 
-    /** Adds a breakpoint that also holds its sender's retries, any of which would let the sender continue. */
-    public Breakpoint addRetryHoldingBreakpoint(Anchor anchor, int step) {
-        return getByStep(anchor).computeIfAbsent(step, _ -> new Breakpoint(true, null));
+    /** Makes the breakpoint of {@code step} at {@code EFFECT_STORED} hold the first attempt and none of its retries. */
+    public void addSingleAttemptBreakpoint(int step) {
+        getByStep(Anchor.EFFECT_STORED).put(step, new Breakpoint(false, null));
     }
 
     /**

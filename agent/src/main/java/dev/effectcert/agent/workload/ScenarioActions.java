@@ -8,6 +8,7 @@ import dev.effectcert.agent.workflow.WorkflowDriver;
 import dev.effectcert.plan.Fault.Anchor;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Scenario;
+import dev.effectcert.plan.ScenarioHold;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
 import java.util.List;
@@ -147,12 +148,16 @@ final class ScenarioActions {
         }
     }
 
-    /** Waits for completion, with the rival contending if the engine declares takeover. */
-    void awaitRecovery(Duration timeout) {
-        if (plan.getManifest().timings().takeoverTimeout() == null) {
-            awaitCompletion(timeout);
+    /** Waits until {@code hold} is over. A contended hold also ends once {@code stopCondition} is true. */
+    void applyHold(ScenarioHold hold, BooleanSupplier stopCondition) {
+        Deadline end = Deadline.fromTimeout(hold.duration());
+        if (hold.isContended()) {
+            repeatDispatch(scenario.rival(), DISPATCHES_PER_TAKEOVER_TIMEOUT, hold.duration(), stopCondition);
         } else {
-            contendForStep(timeout);
+            awaitCompletion(hold.duration());
+        }
+        if (!hold.endsAtCompletion()) {
+            Waits.sleepFor(end.getRemainingTime());
         }
     }
 

@@ -3,14 +3,13 @@ package dev.effectcert.agent.workload;
 import dev.effectcert.agent.fault.ActiveFault;
 import dev.effectcert.agent.fault.Breakpoint;
 import dev.effectcert.agent.fault.ScenarioFaults;
-import dev.effectcert.agent.task.Deadline;
 import dev.effectcert.agent.task.Waits;
 import dev.effectcert.evidence.event.ScenarioResult;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Fault.Anchor;
-import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Scenario;
+import dev.effectcert.plan.ScenarioHold;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
 import java.util.Objects;
@@ -39,7 +38,7 @@ final class ScenarioScript {
         ScenarioFaults faults = new ScenarioFaults(components.faultLog(), scenario.fault());
         Optional<Breakpoint> anchor = switch (scenario.kind()) {
             case FAULT -> runFault(getFault());
-            case SLOW_STEP -> runAtGate(_ -> actions.contendForStep(plan.getOverrunTime()));
+            case SLOW_STEP -> runAtGate(_ -> actions.applyHold(ScenarioHold.createForLiveOwner(timings), () -> false));
             case STALE_OWNER -> runAtGate(this::resumeStaleOwner);
             case RIVAL_RESTART -> runAtGate(this::restartRival);
             case REPEATED_SUBMISSION -> runRepeatedSubmission();
@@ -68,8 +67,7 @@ final class ScenarioScript {
 
     private void resumeStaleOwner(Breakpoint gate) {
         components.faults().injectFault(getFault(), gate).ifPresent(pause -> {
-            Breakpoint delivery =
-                    components.breakpoints().addRetryHoldingBreakpoint(Anchor.EFFECT_STORED, scenario.step());
+            Breakpoint delivery = components.breakpoints().addBreakpoint(Anchor.EFFECT_STORED, scenario.step());
             gate.releaseRequest();
             CompletableFuture<?> contention = actions.startContention(delivery);
             isSuccessorMissing = actions.isSuccessorMissing(delivery);
@@ -111,9 +109,8 @@ final class ScenarioScript {
     }
 
     private Optional<Breakpoint> runFault(Fault fault) {
-        if (fault.kind() == Fault.Kind.STOP && fault.anchor() == Anchor.EFFECT_STORED) {
-            // The owner may handle SIGTERM only after ackTimeout, and an acknowledged retry would end the step first.
-            components.breakpoints().addRetryHoldingBreakpoint(fault.anchor(), scenario.step());
+        if (fault.kind() == Fault.Kind.WITHHELD_ACK) {
+            components.breakpoints().addSingleAttemptBreakpoint(scenario.step());
         }
         CompletableFuture<Boolean> claimEntryRelease = new CompletableFuture<>();
         Optional<Breakpoint> anchor = switch (fault.anchor()) {
@@ -136,46 +133,28 @@ final class ScenarioScript {
     }
 
     private void holdFault(Fault fault, ActiveFault active, Runnable releaseOwner) {
+        ScenarioHold hold = ScenarioHold.createForFault(plan, fault);
         switch (fault.kind()) {
-            case WITHHELD_ACK -> holdFor(timings.ackTimeout().plus(plan.getSettleTime()));
+            case WITHHELD_ACK -> actions.applyHold(hold, () -> false);
             case STOP -> {
-                actions.awaitRecovery(plan.getOverrunTime());
+                // A stop is confirmed by the exit of its target.
+                actions.applyHold(
+                        hold, () -> fault.anchor() == Anchor.AFTER_CLAIM && active.awaitConfirmation(Duration.ZERO));
                 releaseOwner.run();
-                if (endsLease(fault)) {
-                    actions.contendForStep(timings.recoveryDeadline().minus(plan.getOverrunTime()));
+                if (timings.takeoverTimeout() != null) {
+                    actions.contendForStep(timings.recoveryDeadline());
                 }
             }
             case LOST_REPLY -> {
                 releaseOwner.run();
                 // A rival that claimed first would leave the owner no commit whose reply could be lost.
                 actions.awaitConfirmation(active);
-                actions.awaitRecovery(endsLease(fault) ? timings.recoveryDeadline() : plan.getOverrunTime());
+                actions.applyHold(hold, () -> false);
             }
             case CRASH, PAUSE, PARTITION -> {
                 releaseOwner.run();
-                if (endsLease(fault)) {
-                    actions.contendForStep(timings.recoveryDeadline());
-                } else {
-                    holdFor(plan.getOverrunTime());
-                }
+                actions.applyHold(hold, () -> false);
             }
         }
-    }
-
-    /** Waits for all of {@code duration}, since the owner's own timeouts must expire even if the workflow completes. */
-    private void holdFor(Duration duration) {
-        Deadline end = Deadline.fromTimeout(duration);
-        actions.awaitRecovery(duration);
-        Waits.sleepFor(end.getRemainingTime());
-    }
-
-    private boolean endsLease(Fault fault) {
-        Partition partition = fault.partition();
-        return timings.takeoverTimeout() != null && (partition == null || holdsHeartbeats(partition));
-    }
-
-    private static boolean holdsHeartbeats(Partition partition) {
-        return partition.direction() != Partition.Direction.TO_HOST
-                && (partition.target() == Partition.Target.SERVICES || partition.target() == Partition.Target.ALL);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.agent.FakeRecorder;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.witness.gateway.PendingResponse;
@@ -20,10 +21,11 @@ class BreakpointsTest {
 
     private static final class FakeResponse implements PendingResponse {
         int responseCount;
+        boolean isOpen = true;
 
         @Override
         public boolean isConnectionOpen() {
-            return true;
+            return isOpen;
         }
 
         @Override
@@ -93,6 +95,36 @@ class BreakpointsTest {
 
         successorGate.releaseRequest();
         assertThat(successorRequests).allMatch(request -> request.responseCount == 1);
+    }
+
+    @Test
+    void shouldHoldRetriesOfAStoredEffectAfterTheFirstAttemptTimedOut() {
+        Breakpoint delivery = breakpoints.addBreakpoint(Fault.Anchor.EFFECT_STORED, 7);
+        storeAttempt(OWNER).isOpen = false;
+        assertThat(delivery.isSenderWaiting()).isFalse();
+
+        FakeResponse retry = storeAttempt(OWNER);
+        assertThat(retry.responseCount).isZero();
+        assertThat(delivery.isSenderWaiting()).isTrue();
+        assertThat(storeAttempt(RIVAL).responseCount).isOne();
+
+        delivery.releaseRequest();
+        assertThat(retry.responseCount).isOne();
+    }
+
+    @Test
+    void shouldAcknowledgeRetriesAtASingleAttemptBreakpoint() {
+        breakpoints.addSingleAttemptBreakpoint(7);
+        breakpoints.addBreakpoint(Fault.Anchor.EFFECT_STORED, 7);
+
+        assertThat(storeAttempt(OWNER).responseCount).isZero();
+        assertThat(storeAttempt(OWNER).responseCount).isOne();
+    }
+
+    private FakeResponse storeAttempt(Sender sender) {
+        FakeResponse ack = new FakeResponse();
+        breakpoints.onAttemptStored(new Attempt(7, sender, "step", "delivery", "execution", "payload"), ack);
+        return ack;
     }
 
     private FakeResponse enterGate(Sender sender, String executionId) {
