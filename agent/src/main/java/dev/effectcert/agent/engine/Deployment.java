@@ -8,6 +8,7 @@ import dev.effectcert.agent.link.Route;
 import dev.effectcert.agent.sandbox.Sandbox;
 import dev.effectcert.agent.task.RunContext;
 import dev.effectcert.agent.task.Waits;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -61,6 +62,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
                 .flatMap(group -> IntStream.range(group.firstHost(), group.firstHost() + group.hostCount())
                         .boxed())
                 .toList();
+        context.recordEvent(new ServiceLatencyMonitored());
         startHosts(proxy, indexes);
     }
 

@@ -59,9 +59,10 @@ public final class Host extends Supervisor {
         return links;
     }
 
-    /** Records a stall that has not ended, which a seal would otherwise leave out. */
+    /** Records a stall and the waits for services that have not ended, which a seal would otherwise leave out. */
     public void recordCurrentStall() {
         stalls.recordCurrentStall();
+        links.recordOpenWaits();
     }
 
     @Override
@@ -80,6 +81,7 @@ public final class Host extends Supervisor {
         variables.put(EnvironmentVariables.GATEWAY_URL, gateway.getUrl());
         variables.put(EnvironmentVariables.GATEWAY_TOKEN, gateway.issueCredential(sender));
         recorder.recordEvent(new HostStarting(sender));
+        links.startDelayMonitor(sender);
         HostSpec spec = plan.getManifest().host();
         return new EngineCommand("host-" + index, spec.command(), spec.environment(), variables);
     }
@@ -100,6 +102,7 @@ public final class Host extends Supervisor {
     @Override
     void onExit(int incarnation, int exitCode, boolean requested) {
         stalls.stopDetection();
+        links.stopDelayMonitor();
         recorder.recordEvent(new HostExited(new Sender(index, incarnation), exitCode, requested));
     }
 

@@ -1,5 +1,6 @@
 package dev.effectcert.agent.link;
 
+import dev.effectcert.agent.link.framing.Framer;
 import io.netty.buffer.ByteBuf;
 
 /** A client's socket joined to a server's. One event loop owns it, with both of its sockets and its policy. */
@@ -21,16 +22,19 @@ final class Connection {
     }
 
     private final Policy policy;
-    private final MessageDetector detector = new MessageDetector();
+    private final Framer framer;
     private final Pipe requests;
     private final Pipe replies;
     private int openPipeCount = 2;
     private boolean discardsReplies;
 
-    Connection(Policy policy) {
+    Connection(Policy policy, Framer framer) {
         this.policy = policy;
-        requests = new Pipe(() -> policy.isHeld(this, true), this::filterRequest, this::onPipeFinished);
-        replies = new Pipe(() -> policy.isHeld(this, false), this::filterReply, this::onPipeFinished);
+        this.framer = framer;
+        requests = new Pipe(
+                () -> policy.isHeld(this, true), this::filterRequest, this::onClientEnded, this::onPipeFinished);
+        replies = new Pipe(
+                () -> policy.isHeld(this, false), this::filterReply, _ -> framer.endRequests(), this::onPipeFinished);
     }
 
     void attachClient(LinkSocket client) {
@@ -43,6 +47,7 @@ final class Connection {
 
     /** Resets the client's connection, because the server cannot be reached. */
     void refuseClient() {
+        framer.endRequests();
         requests.resetSource();
         policy.onClosed(this);
     }
@@ -53,7 +58,7 @@ final class Connection {
     }
 
     boolean mayConfirmCommit() {
-        return detector.mayConfirmCommit();
+        return framer.mayConfirmCommit();
     }
 
     void flushUnlessHeld() {
@@ -68,17 +73,24 @@ final class Connection {
     }
 
     private boolean filterRequest(ByteBuf data) {
-        if (detector.containsRequest(data)) {
+        if (framer.readClientData(data)) {
             policy.onRequest(this, data);
         }
         return true;
     }
 
     private boolean filterReply(ByteBuf data) {
-        if (!discardsReplies && detector.containsReply(data) && !policy.acceptReply(this, data)) {
+        if (framer.readServerData(data) && !discardsReplies && !policy.acceptReply(this, data)) {
             discardsReplies = true;
         }
         return !discardsReplies;
+    }
+
+    /** A client that has only shut down its output may still wait for a reply. */
+    private void onClientEnded(boolean isClosed) {
+        if (isClosed) {
+            framer.endRequests();
+        }
     }
 
     private void onPipeFinished() {

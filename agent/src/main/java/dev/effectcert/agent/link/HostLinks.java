@@ -1,6 +1,12 @@
 package dev.effectcert.agent.link;
 
+import dev.effectcert.agent.link.framing.DetectingFramer;
+import dev.effectcert.agent.link.framing.Framer;
+import dev.effectcert.agent.link.framing.RequestListener;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.witness.gateway.Recorder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
@@ -8,6 +14,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,21 +29,47 @@ import org.jspecify.annotations.Nullable;
 public final class HostLinks {
     private final EventLoop eventLoop;
     private final boolean hasClaimLink;
+    private final Plan plan;
+    private final Recorder recorder;
     private final Map<String, String> environment = new ConcurrentHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final Set<Connection> connectionsToReset = new HashSet<>();
     private @Nullable Partition partition;
     private @Nullable LostReply lostReply;
     private @Nullable ReplyHold replyHold;
+    private volatile Optional<ServiceDelayMonitor> delayMonitor = Optional.empty();
 
-    HostLinks(EventLoop eventLoop, boolean hasClaimLink) {
+    HostLinks(EventLoop eventLoop, boolean hasClaimLink, Plan plan, Recorder recorder) {
         this.eventLoop = eventLoop;
         this.hasClaimLink = hasClaimLink;
+        this.plan = plan;
+        this.recorder = recorder;
+        long periodNs = plan.getServiceDelayThreshold().toNanos();
+        var _ = eventLoop.scheduleAtFixedRate(
+                () -> delayMonitor.ifPresent(ServiceDelayMonitor::recordDueWaits),
+                periodNs,
+                periodNs,
+                TimeUnit.NANOSECONDS);
     }
 
     /** Returns the environment variables that tell the host its listening ports. */
     public Map<String, String> getEnvironment() {
         return Map.copyOf(environment);
+    }
+
+    /** Records the waits on the connections that are opened from now on as those of {@code sender}. */
+    public void startDelayMonitor(Sender sender) {
+        delayMonitor = Optional.of(new ServiceDelayMonitor(sender, plan, recorder));
+    }
+
+    /** Records the waits that have not ended, which a seal would otherwise leave out. */
+    public void recordOpenWaits() {
+        delayMonitor.ifPresent(ServiceDelayMonitor::recordOpenWaits);
+    }
+
+    /** Ends and records the waits of an incarnation that has exited. */
+    public void stopDelayMonitor() {
+        delayMonitor.ifPresent(ServiceDelayMonitor::stopMonitoring);
     }
 
     /** Holds traffic until {@link #heal}. The witness is not behind this proxy, so that target holds nothing here. */
@@ -112,7 +145,9 @@ public final class HostLinks {
     }
 
     Connection addConnection(SocketChannel client, LinkKind kind) {
-        Connection connection = new Connection(new LinkPolicy(kind));
+        RequestListener listener = delayMonitor.isPresent() ? delayMonitor.get() : RequestListener.NONE;
+        Connection connection = new Connection(
+                new LinkPolicy(kind), kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(listener));
         connections.add(connection);
         connection.attachClient(new ChannelSocket(client));
         return connection;

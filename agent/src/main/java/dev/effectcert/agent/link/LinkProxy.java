@@ -1,5 +1,6 @@
 package dev.effectcert.agent.link;
 
+import dev.effectcert.agent.link.framing.Framer;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.EnvironmentVariables;
@@ -60,7 +61,7 @@ public final class LinkProxy implements AutoCloseable {
     /** Opens the listening ports of {@code host}, which stay open across its restarts. Blocks. */
     public HostLinks openLinks(int host) {
         EventLoop eventLoop = eventLoops.next();
-        HostLinks links = new HostLinks(eventLoop, hasClaimLink);
+        HostLinks links = new HostLinks(eventLoop, hasClaimLink, plan, recorder);
         for (ServiceSpec service : manifest.services()) {
             LinkTarget target = new LinkTarget.Service(service.name());
             monitorRoute(target);
@@ -83,7 +84,7 @@ public final class LinkProxy implements AutoCloseable {
      */
     public HostLinks openControlLink(String portVariable, int port) {
         EventLoop eventLoop = eventLoops.next();
-        HostLinks links = new HostLinks(eventLoop, hasClaimLink);
+        HostLinks links = new HostLinks(eventLoop, hasClaimLink, plan, recorder);
         links.openLink(
                 portVariable,
                 hasClaimLink ? LinkKind.CLAIM : LinkKind.SERVICE,
@@ -124,7 +125,7 @@ public final class LinkProxy implements AutoCloseable {
                 eventLoop,
                 this::recordBrokenTunnel,
                 client -> {
-                    Connection connection = new Connection(new Connection.Policy() {});
+                    Connection connection = new Connection(new Connection.Policy() {}, Framer.NONE);
                     connection.attachClient(client);
                     EventLoops.connectServer(eventLoop, port, connection);
                 });

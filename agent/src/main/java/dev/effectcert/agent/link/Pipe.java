@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class Pipe {
 
     private final BooleanSupplier held;
     private final Predicate<ByteBuf> filter;
+    private final Consumer<Boolean> onInputEnded;
     private final Runnable onFinished;
     private @Nullable LinkSocket source;
     private @Nullable LinkSocket destination;
@@ -29,11 +31,13 @@ final class Pipe {
      * Creates a pipe without sockets.
      *
      * @param filter sees all data as it is read, and returns false to discard it
+     * @param onInputEnded receives false at end of file and true when the source closes, even while the pipe is held
      * @param onFinished runs once the source has closed and nothing is held
      */
-    Pipe(BooleanSupplier held, Predicate<ByteBuf> filter, Runnable onFinished) {
+    Pipe(BooleanSupplier held, Predicate<ByteBuf> filter, Consumer<Boolean> onInputEnded, Runnable onFinished) {
         this.held = held;
         this.filter = filter;
+        this.onInputEnded = onInputEnded;
         this.onFinished = onFinished;
     }
 
@@ -61,11 +65,13 @@ final class Pipe {
     }
 
     void onEndOfFile() {
+        onInputEnded.accept(false);
         endOfFilePending = true;
         flushUnlessHeld();
     }
 
     void onSourceClosed(boolean aborted) {
+        onInputEnded.accept(true);
         resetPending = aborted;
         finishPending = true;
         flushUnlessHeld();

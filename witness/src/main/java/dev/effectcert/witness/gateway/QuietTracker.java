@@ -14,8 +14,10 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
@@ -79,7 +81,7 @@ final class QuietTracker {
             case CanaryPlanted _ -> hasCanaryLapsed(timeNs);
             // Hosts that cannot reach their services are silent, while canaries still pass.
             case AgentStalled stall -> stall.durationNs() > canaryLapseNs;
-            case HostStalled _ -> false;
+            case HostStalled _, ServiceDelayed _, StatusDelayed _ -> false;
             case InvalidRequest _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ -> true;
             default -> false;
         };
