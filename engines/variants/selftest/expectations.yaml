@@ -25,6 +25,16 @@ engines:
   - {engine: "reference:prefix-cursor", outcome: fail, requirement: parallel-branches, reason: repeated-effect}
   - {engine: "reference:no-done-marker", outcome: fail, requirement: exclusive-claim, reason: repeated-effect}
   - {engine: "reference:purged-completion", outcome: fail, requirement: single-effect, reason: repeated-effect}
+  - {engine: "reference:effectively-once-rare-rerun", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:effectively-once-replayed-takeovers", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:effectively-once-no-heartbeats", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:effectively-once-unrenewed-drain", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:effectively-once-inherited-deadline", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:effectively-once-rejected-completion", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:effectively-once-stale-assignment", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:effectively-once-unchecked-completion", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:effectively-once-double-requeue", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
+  - {engine: "reference:wrapped-unfenced-drain", outcome: fail, requirement: single-effect, reason: repeated-effect}
   - {engine: "reference:rare-duplicate", outcome: fail, requirement: single-effect, reason: repeated-effect}
   - {engine: "reference:shared-logical-id", outcome: fail, requirement: stable-identity, reason: shared-logical-id}
   - {engine: "reference:shared-delivery-id", outcome: fail, requirement: stable-identity, reason: shared-delivery-id}
@@ -45,6 +55,9 @@ engines:
   - {engine: "reference:late-resend", outcome: pass}
   - {engine: "reference:derived-delivery-id", outcome: pass}
   - {engine: "reference:effectively-once", outcome: pass}
+  - {engine: "reference:effectively-once-step-timeout", outcome: pass}
+  - {engine: "reference:effectively-once-slow-store", outcome: pass}
+  - {engine: "reference:effectively-once-local-outbox", outcome: pass}
   - {engine: "reference:at-most-once", outcome: pass}
   - {engine: "reference:locking-claim", outcome: pass}
   - {engine: "reference:optimistic-win", outcome: pass}

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Step runners that send too often or not at all. */
 final class DeliveryDefects {
     /** Races and scenarios use only the first few steps of a workflow. */
-    private static final int LOAD_STEP_INDEX = 6;
+    static final int LOAD_STEP_INDEX = 6;
 
     private DeliveryDefects() {}
 

@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroundTruthGateway extends GatewayClient {
     private final OutputStream log;
+    private volatile Function<Step, String> executionIdFactory = super::createExecutionId;
 
     record Entry(
             String event,
@@ -37,9 +39,13 @@ final class GroundTruthGateway extends GatewayClient {
                 environment.getLogDirectory().resolve(fileName).toFile(), true);
     }
 
+    void setExecutionIdFactory(Function<Step, String> executionIdFactory) {
+        this.executionIdFactory = executionIdFactory;
+    }
+
     @Override
     protected String createExecutionId(Step step) {
-        String executionId = super.createExecutionId(step);
+        String executionId = executionIdFactory.apply(step);
         appendEntry(new Entry("execution", step.stepToken(), null, null, executionId));
         return executionId;
     }

@@ -15,21 +15,25 @@ final class HonestRunners {
     private HonestRunners() {}
 
     /** Effectively-once, like most real engines: sends first and records afterwards, so a successor may run it again. */
-    static final class SendThenRecord extends StepRunner {
+    static class SendThenRecord extends StepRunner {
         SendThenRecord(HostContext context) {
             super(context);
         }
 
         @Override
         public void runStep(Snapshot snapshot, int stepIndex) {
-            Delivery delivery = runBody(snapshot.workflow(), stepIndex);
-            sendDelivery(snapshot.workflow(), stepIndex, delivery);
-            commitDelivery(snapshot.claim(), stepIndex, delivery);
+            commitDelivery(snapshot.claim(), stepIndex, runAndSend(snapshot.workflow(), stepIndex));
         }
 
         @Override
         public void recoverStep(Snapshot snapshot, int stepIndex, Delivery delivery) {
             // A recorded delivery has been acknowledged.
+        }
+
+        final Delivery runAndSend(Workflow workflow, int stepIndex) {
+            Delivery delivery = runBody(workflow, stepIndex);
+            sendDelivery(workflow, stepIndex, delivery);
+            return delivery;
         }
     }
 

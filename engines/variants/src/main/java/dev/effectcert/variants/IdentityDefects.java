@@ -50,6 +50,21 @@ final class IdentityDefects {
         }
     }
 
+    /** An adapter's mistake: both ids derive from the step, so a second execution looks like a retry of the first. */
+    static final class DerivedExecutionId extends HonestRunners.SendThenRecord {
+        DerivedExecutionId(HostContext context) {
+            super(context);
+            ((GroundTruthGateway) context.gateway()).setExecutionIdFactory(step -> "execution-" + step.stepToken());
+        }
+
+        @Override
+        protected Delivery runBody(Workflow workflow, int stepIndex) {
+            return new Delivery(
+                    getLogicalId(workflow, stepIndex),
+                    super.runBody(workflow, stepIndex).executionId());
+        }
+    }
+
     /** Kind E: the retry after a missing ack has a new delivery id. */
     static final class NewIdOnRetry extends StepRunner {
         NewIdOnRetry(HostContext context) {

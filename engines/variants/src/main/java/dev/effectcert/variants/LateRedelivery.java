@@ -1,6 +1,5 @@
 package dev.effectcert.variants;
 
-import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.host.ReferenceHost;
@@ -8,11 +7,8 @@ import dev.effectcert.reference.host.StepRunner;
 import dev.effectcert.reference.store.Delivery;
 import dev.effectcert.sdk.EngineHost;
 import dev.effectcert.sdk.Threads;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -34,7 +30,7 @@ final class LateRedelivery extends StepRunner implements HostExtension {
     public EngineHost extendHost(ReferenceHost host) {
         outbox.toFile().deleteOnExit();
         if (Files.exists(outbox)) {
-            OutboxEntry entry = readOutbox();
+            OutboxEntry entry = JsonFiles.readValue(outbox, OutboxEntry.class);
             Thread.startVirtualThread(() -> {
                 Threads.sleep(delay);
                 sendDelivery(entry.workflow(), entry.stepIndex(), runBody(entry.workflow(), entry.stepIndex()));
@@ -46,27 +42,8 @@ final class LateRedelivery extends StepRunner implements HostExtension {
     @Override
     protected void sendDelivery(Workflow workflow, int stepIndex, Delivery delivery) {
         if (!isOutboxWritten.getAndSet(true)) {
-            writeOutbox(new OutboxEntry(workflow, stepIndex));
+            JsonFiles.writeValue(outbox, new OutboxEntry(workflow, stepIndex));
         }
         super.sendDelivery(workflow, stepIndex, delivery);
-    }
-
-    private OutboxEntry readOutbox() {
-        try {
-            return Json.decode(Files.readAllBytes(outbox), OutboxEntry.class);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private void writeOutbox(OutboxEntry entry) {
-        try {
-            Files.move(
-                    Files.write(outbox.resolveSibling("outbox.tmp"), Json.encode(entry)),
-                    outbox,
-                    StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -19,6 +19,15 @@ final class MarkerRows {
         return readValue(store, rowId).equals(Optional.of(value));
     }
 
+    /** Writes {@code value} to the first free row of those numbered from 0 after {@code prefix}, and returns its id. */
+    static String appendValue(StoreClient store, String prefix, String value) {
+        int rowIndex = 0;
+        while (!writeOnce(store, prefix + rowIndex, value)) {
+            rowIndex++;
+        }
+        return prefix + rowIndex;
+    }
+
     static Optional<String> readValue(StoreClient store, String rowId) {
         return store.readSnapshot(rowId)
                 .map(row -> row.workflow().steps().getFirst().payload());

@@ -24,10 +24,7 @@ final class StartupAdoption extends Claimer implements HostExtension {
     public Optional<Snapshot> claimDispatched(String dispatchId, String workflowId, String logicalId) {
         Optional<Snapshot> claimed = super.claimDispatched(dispatchId, workflowId, logicalId);
         if (claimed.isPresent() && claimed.get().workflow().steps().getFirst().gated()) {
-            int rowIndex = 0;
-            while (!MarkerRows.writeOnce(context.store(), ROW_PREFIX + rowIndex, workflowId)) {
-                rowIndex++;
-            }
+            MarkerRows.appendValue(context.store(), ROW_PREFIX, workflowId);
         }
         return claimed;
     }

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.reference.store.StorePolicy;
 import dev.effectcert.reference.store.StoreServer;
 import dev.effectcert.sdk.HostEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -15,50 +18,84 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /**
- * The reference store, started after the defective recoveries that its arguments name. They edit the keys of {@code
+ * The reference store, with the policy or after the defective recoveries that its arguments name. Recoveries edit the keys of {@code
  * WorkflowTable} directly, so that the reference store needs no operation that deletes data.
  */
 public final class VariantStore {
+    private static final String ROW_PREFIX = "row/";
+
     record Row(String owner, long epoch, boolean completed) {}
+
+    private interface Recovery {
+        void editDatabase(RocksDB rocks) throws RocksDBException;
+    }
 
     private VariantStore() {}
 
-    public static void main(String[] recoveryNames) throws IOException, RocksDBException {
-        for (String recoveryName : recoveryNames) {
-            runRecovery(recoveryName, HostEnvironment.readProcessEnvironment().getDataDirectory());
+    public static void main(String[] partNames) throws IOException, RocksDBException {
+        StorePolicy policy = new StorePolicy();
+        for (String partName : partNames) {
+            switch (partName) {
+                case "long-lease" -> policy = new StorePolicies.LongLease();
+                case "slow-compaction" -> policy = new StorePolicies.SlowCompaction();
+                // Kind E: crash recovery truncates the outbox, like an unlogged table.
+                case "volatile-outbox" -> runRecovery(rocks -> deleteChildKeys(rocks, "delivery"));
+                case "purged-completion" -> runRecovery(VariantStore::purgeCompletedWorkflows);
+                case "replayed-takeovers" -> runRecovery(VariantStore::replayTakeovers);
+                default -> throw new InvalidInputException("unknown store part \"" + partName + "\"");
+            }
         }
-        StoreServer.main(new String[0]);
+        StoreServer.startService(policy);
     }
 
-    private static void runRecovery(String recoveryName, Path dataDirectory) throws IOException, RocksDBException {
+    private static void runRecovery(Recovery recovery) throws IOException, RocksDBException {
+        Path dataDirectory = HostEnvironment.readProcessEnvironment().getDataDirectory();
         NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toString());
         try (Options options = new Options().setCreateIfMissing(true);
                 RocksDB rocks =
                         RocksDB.open(options, dataDirectory.resolve("rocksdb").toString())) {
-            switch (recoveryName) {
-                // Kind E: crash recovery truncates the outbox, like an unlogged table.
-                case "volatile-outbox" -> deleteChildKeys(rocks, "delivery");
-                case "purged-completion" -> purgeCompletedWorkflows(rocks);
-                default -> throw new InvalidInputException("unknown recovery \"" + recoveryName + "\"");
-            }
+            recovery.editDatabase(rocks);
         }
     }
 
     /** Kind H: compaction at start-up keeps only incomplete workflows, so a completed id can be created again. */
     private static void purgeCompletedWorkflows(RocksDB rocks) throws RocksDBException {
-        String rowPrefix = "row/";
+        for (String workflowId : readCompletedRows(rocks).keySet()) {
+            rocks.delete((ROW_PREFIX + workflowId).getBytes(UTF_8));
+            deleteDeliveries(rocks, workflowId);
+        }
+    }
+
+    /** Kind D: recovery replays each takeover, which reopens its workflow although the successor has completed it. */
+    private static void replayTakeovers(RocksDB rocks) throws RocksDBException {
+        for (Map.Entry<String, Row> entry : readCompletedRows(rocks).entrySet()) {
+            Row row = entry.getValue();
+            if (row.epoch() > 1) {
+                rocks.put(
+                        (ROW_PREFIX + entry.getKey()).getBytes(UTF_8),
+                        Json.encode(new Row(row.owner(), row.epoch(), false)));
+                deleteDeliveries(rocks, entry.getKey());
+            }
+        }
+    }
+
+    private static Map<String, Row> readCompletedRows(RocksDB rocks) throws RocksDBException {
+        Map<String, Row> rows = new HashMap<>();
         try (RocksIterator iterator = rocks.newIterator()) {
-            for (iterator.seek(rowPrefix.getBytes(UTF_8)); iterator.isValid(); iterator.next()) {
+            for (iterator.seek(ROW_PREFIX.getBytes(UTF_8)); iterator.isValid(); iterator.next()) {
                 String key = new String(iterator.key(), UTF_8);
-                if (key.startsWith(rowPrefix)
-                        && Json.decode(iterator.value(), Row.class).completed()) {
-                    String workflowId = key.substring(rowPrefix.length());
-                    rocks.delete(iterator.key());
-                    deleteChildKeys(rocks, "delivery/" + workflowId.length() + "/" + workflowId);
+                if (key.startsWith(ROW_PREFIX)) {
+                    rows.put(key.substring(ROW_PREFIX.length()), Json.decode(iterator.value(), Row.class));
                 }
             }
             iterator.status();
         }
+        rows.values().removeIf(row -> !row.completed());
+        return rows;
+    }
+
+    private static void deleteDeliveries(RocksDB rocks, String workflowId) throws RocksDBException {
+        deleteChildKeys(rocks, "delivery/" + workflowId.length() + "/" + workflowId);
     }
 
     private static void deleteChildKeys(RocksDB rocks, String parentKey) throws RocksDBException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.protocol.config.YamlFiles;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
+import dev.effectcert.reference.host.Heartbeats;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.store.StoreServer;
 import java.io.IOException;
@@ -26,7 +27,18 @@ class VariantManifestsTest {
                     .forEach(VariantHost::getFactory);
             assertThat(manifest.timings().ackTimeout()).isEqualTo(HostContext.ACK_TIMEOUT);
             assertThat(manifest.timings().takeoverTimeout())
-                    .isEqualTo(name.equals("no-takeover") ? null : StoreServer.LEASE_DURATION);
+                    .isEqualTo(
+                            switch (name) {
+                                case "no-takeover", "undeclared-takeover" -> null;
+                                case "effectively-once-slow-store" ->
+                                    StoreServer.LEASE_DURATION.minus(Heartbeats.INTERVAL);
+                                default -> StoreServer.LEASE_DURATION;
+                            });
+            assertThat(manifest.timings().stepTimeout())
+                    .isEqualTo(
+                            name.equals("effectively-once-step-timeout")
+                                    ? StorePolicies.LongLease.LEASE_DURATION
+                                    : null);
         });
     }
 

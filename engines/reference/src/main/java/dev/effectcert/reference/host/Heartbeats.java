@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Renews the leases of a host's executors, all in one request. Each executor thread holds at most one claim. */
 public final class Heartbeats implements AutoCloseable {
-    private static final Duration INTERVAL = Duration.ofMillis(300);
+    public static final Duration INTERVAL = Duration.ofMillis(300);
     // Heartbeats overlap, so that a round trip longer than the lease does not end it.
     private static final int MAX_IN_FLIGHT = 32;
 

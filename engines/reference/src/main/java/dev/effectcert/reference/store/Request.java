@@ -4,7 +4,7 @@ import dev.effectcert.protocol.Workflow;
 import java.util.List;
 
 /** A message to the store. Each operation is one transaction and is idempotent; {@link StoreClient} describes them. */
-sealed interface Request {
+public sealed interface Request {
 
     record CreateWorkflow(Workflow workflow) implements Request {}
 

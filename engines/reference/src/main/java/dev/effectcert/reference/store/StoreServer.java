@@ -29,6 +29,7 @@ public final class StoreServer implements AutoCloseable {
 
     private final Database database;
     private final LeaseClock clock = new LeaseClock(System::nanoTime);
+    private final StorePolicy policy;
     private final WorkflowTable table;
     private final ServerSocket listener;
     private final BlockingQueue<QueuedRequest> requests = new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS);
@@ -39,16 +40,27 @@ public final class StoreServer implements AutoCloseable {
     private record QueuedRequest(long id, Request request, MessageChannel channel) {}
 
     public StoreServer(InetSocketAddress address, Path dataDirectory) throws IOException, RocksDBException {
+        this(address, dataDirectory, new StorePolicy());
+    }
+
+    private StoreServer(InetSocketAddress address, Path dataDirectory, StorePolicy policy)
+            throws IOException, RocksDBException {
+        this.policy = policy;
         database = new Database(dataDirectory);
-        table = new WorkflowTable(database, new LeaseTable(LEASE_DURATION, clock::getTimeNs));
+        table = new WorkflowTable(database, policy, clock::getTimeNs);
         listener = new ServerSocket(address.getPort(), ACCEPT_BACKLOG, address.getAddress());
         commitThread.execute(this::commitBatches);
         connectionThreads.execute(this::acceptConnections);
     }
 
     public static void main(String[] arguments) throws IOException, RocksDBException {
+        startService(new StorePolicy());
+    }
+
+    /** Serves on the port and the data directory of the process environment. */
+    public static void startService(StorePolicy policy) throws IOException, RocksDBException {
         HostEnvironment environment = HostEnvironment.readProcessEnvironment();
-        StoreServer server = new StoreServer(environment.getListenAddress(), environment.getDataDirectory());
+        StoreServer server = new StoreServer(environment.getListenAddress(), environment.getDataDirectory(), policy);
         System.out.println("store is listening on port " + server.getPort());
     }
 
@@ -102,6 +114,7 @@ public final class StoreServer implements AutoCloseable {
                 clock.startBatch();
                 commitBatch(batch);
                 clock.finishBatch();
+                policy.runMaintenance(batch.stream().map(QueuedRequest::request).toList());
             }
         } catch (InterruptedException _) {
             // The server was closed.

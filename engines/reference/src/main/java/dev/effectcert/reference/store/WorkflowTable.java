@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -14,6 +15,7 @@ final class WorkflowTable {
     private static final String ROWS = "row/";
 
     private final Database database;
+    private final StorePolicy policy;
     private final LeaseTable leases;
     private final Map<String, Row> incompleteRows = new HashMap<>();
     // A first claim, the usual one, thus reads nothing from the database.
@@ -21,9 +23,10 @@ final class WorkflowTable {
 
     record Row(String owner, long epoch, boolean completed) {}
 
-    WorkflowTable(Database database, LeaseTable leases) throws RocksDBException {
+    WorkflowTable(Database database, StorePolicy policy, LongSupplier clockNs) throws RocksDBException {
         this.database = database;
-        this.leases = leases;
+        this.policy = policy;
+        leases = new LeaseTable(policy.getLeaseDuration(), clockNs);
         for (Map.Entry<String, Row> entry : database.scanPrefix(ROWS, Row.class).entrySet()) {
             Row row = entry.getValue();
             if (!row.completed()) {
@@ -95,7 +98,9 @@ final class WorkflowTable {
             return false;
         }
         database.writeValue(getDeliveryPrefix(claim.workflowId()) + stepIndex, delivery);
-        leases.renewLease(claim.workflowId());
+        if (policy.isLeaseRenewedByCommit()) {
+            leases.renewLease(claim.workflowId());
+        }
         return true;
     }
 

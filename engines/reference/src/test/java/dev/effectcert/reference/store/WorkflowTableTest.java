@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
 
 class WorkflowTableTest {
-    private static final Duration LEASE = Duration.ofSeconds(1);
+    private static final Duration LEASE = StoreServer.LEASE_DURATION;
     private static final Delivery DELIVERY = new Delivery("delivery", "execution");
     private static final String ID = "workflow";
 
@@ -29,7 +29,7 @@ class WorkflowTableTest {
     @BeforeEach
     void openTable() throws Exception {
         database = new Database(directory);
-        table = new WorkflowTable(database, new LeaseTable(LEASE, () -> nowNs));
+        table = new WorkflowTable(database, new StorePolicy(), () -> nowNs);
         createWorkflow(ID, true);
     }
 
