@@ -39,10 +39,12 @@ def read_bundle(evidence_directory: Path) -> Bundle:
     run_content = (evidence_directory / "run.json").read_bytes()
     run = json.loads(run_content)
     index = json.loads((evidence_directory / "seals.json").read_bytes())
-    if index["formatVersion"] != 1:
+    if index["formatVersion"] != 2:
         raise ValueError(f"{evidence_directory}: unsupported formatVersion {index['formatVersion']}")
     if index["runDigest"] != compute_digest(run_content):
         bundle.alterations.append("run.json does not match runDigest")
+    if index["scheduleDigest"] != compute_digest((evidence_directory / "schedule.json").read_bytes()):
+        bundle.alterations.append("schedule.json does not match scheduleDigest")
     for agent, lane, shard in itertools.product(*(range(run[f"{key}Count"]) for key in ("agent", "lane", "shard"))):
         name = f"agent{agent}-lane{lane}-shard{shard}"
         try:

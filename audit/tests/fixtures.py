@@ -51,7 +51,9 @@ def write_bundle(directory, batches_by_shard, is_closed=True):
         ends.append({"stream": stream, "batchCount": len(batches), "chainHash": compute_digest(previous)})
     run = json.dumps({"runId": "run", "agentCount": 1, "laneCount": 1, "shardCount": len(ends)}).encode()
     (directory / "run.json").write_bytes(run)
-    index = {"formatVersion": 1, "runDigest": compute_digest(run), "seals": ends, "exported": ends}
+    (directory / "schedule.json").write_bytes(b"{}")
+    digests = {"runDigest": compute_digest(run), "scheduleDigest": compute_digest(b"{}")}
+    index = {"formatVersion": 2, **digests, "seals": ends, "exported": ends}
     (directory / "seals.json").write_text(json.dumps(index))
 
 

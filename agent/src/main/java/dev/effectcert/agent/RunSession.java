@@ -78,6 +78,13 @@ final class RunSession implements AutoCloseable {
             JsonClient tunnelClient) {
         RunDescription run = assignment.run();
         Plan plan = run.createPlan();
+        String scheduleDigest = plan.computeScheduleDigest();
+        if (!scheduleDigest.equals(assignment.scheduleDigest())) {
+            throw new HttpStatusException(
+                    422,
+                    "the run has scheduleDigest %s, but this agent draws %s; their harness versions differ"
+                            .formatted(assignment.scheduleDigest(), scheduleDigest));
+        }
         RunHooks hooks = new RunHooks(this::stopAtLimit);
         directory = new RunDirectory(runDirectory);
         int hostCount = plan.getGroups().stream()

@@ -90,7 +90,14 @@ class AgentServerTest {
         Manifest manifest = Manifests.load(Files.writeString(root.resolve("engine.yaml"), manifestYaml));
         RunDescription run =
                 new RunDescription(RUN_ID, "test", "sha256:0", 1, manifest, Profiles.load("quick"), 1, 1, 1);
-        return new Assignment(run, 0, root.toString(), StepTokens.generateKey(), shards, List.of(address));
+        return new Assignment(
+                run,
+                run.createPlan().computeScheduleDigest(),
+                0,
+                root.toString(),
+                StepTokens.generateKey(),
+                shards,
+                List.of(address));
     }
 
     @AfterEach
@@ -100,6 +107,21 @@ class AgentServerTest {
         }
         VertxRuntime.awaitResult(vertx.close());
         VertxRuntime.awaitResult(serverVertx.close());
+    }
+
+    @Test
+    void shouldRefuseScheduleThatItDoesNotDraw() {
+        Assignment otherSchedule = new Assignment(
+                assignment.run(),
+                "sha256:0",
+                0,
+                root.toString(),
+                assignment.tokenKey(),
+                assignment.shards(),
+                assignment.agents());
+
+        assertStatus(422, () -> createClient(1).assignRun(otherSchedule));
+        assertStatus(404, () -> createClient(1).pollProgress(null));
     }
 
     @Test
@@ -134,6 +156,7 @@ class AgentServerTest {
 
         Assignment otherKey = new Assignment(
                 assignment.run(),
+                assignment.scheduleDigest(),
                 0,
                 root.toString(),
                 StepTokens.generateKey(),

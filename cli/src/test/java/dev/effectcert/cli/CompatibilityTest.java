@@ -44,7 +44,7 @@ class CompatibilityTest {
         JsonNode stored = Json.MAPPER.readTree(output.resolve("verdict.json").toFile());
 
         RunVerifier.Result result = RunVerifier.verifyDirectory(output, null);
-        assertThat(fixture).as("problems: %s", result.problems()).hasFileName(result.signingVersion() + ".tar.gz");
+        assertThat(result.problems()).isEmpty();
         DefectCollector evidence = new DefectCollector(RunOutput.openEvidence(output));
         Verdict judged = Judge.judgeEvidence(evidence);
         assertThat(evidence.reportDefects()).isEqualTo(ExitCodes.PASS);
@@ -101,7 +101,7 @@ class CompatibilityTest {
     private static void assertProblem(Path output, VerificationKey key, String expectedText) throws IOException {
         RunVerifier.Result result = RunVerifier.verifyDirectory(output, key);
         assertThat(result.problems()).anyMatch(problem -> problem.contains(expectedText), expectedText);
-        assertThat(result.signingVersion()).isNull();
+        assertThat(result.isUnsupported()).isFalse();
     }
 
     private Path extractFixture(Path fixture) throws IOException {

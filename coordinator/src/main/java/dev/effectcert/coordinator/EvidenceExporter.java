@@ -37,9 +37,9 @@ final class EvidenceExporter implements AutoCloseable {
     private volatile boolean warmsUpJudge;
     private long prefetchedEffectCount;
 
-    EvidenceExporter(WitnessClient witness, RunDescription run, RunFiles files) {
+    EvidenceExporter(WitnessClient witness, RunDescription run, byte[] scheduleJson, RunFiles files) {
         this.witness = witness;
-        writer = new BundleWriter(files.outputDirectory().resolve(RunExecution.EVIDENCE_DIRECTORY), run);
+        writer = new BundleWriter(files.outputDirectory().resolve(RunExecution.EVIDENCE_DIRECTORY), run, scheduleJson);
         firstPhase = files.getFirstExportPhase();
         effectsPerPrefetch = Math.min(Math.ceilDiv(run.profile().steps(), 4), MAX_EFFECTS_PER_PREFETCH);
     }

@@ -21,8 +21,8 @@ public record Placement(String tokenKey, List<List<Address>> shards, List<Addres
         return FORMAT.encodeValue(this);
     }
 
-    Assignment createAssignment(RunDescription run, int agentIndex, String buildDirectory) {
-        return new Assignment(run, agentIndex, buildDirectory, tokenKey, shards, agents);
+    Assignment createAssignment(RunDescription run, String scheduleDigest, int agentIndex, String buildDirectory) {
+        return new Assignment(run, scheduleDigest, agentIndex, buildDirectory, tokenKey, shards, agents);
     }
 
     @Override

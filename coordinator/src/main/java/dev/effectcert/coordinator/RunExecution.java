@@ -6,6 +6,8 @@ import dev.effectcert.agent.api.Progress;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.protocol.Sha256;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.registry.RegistryUnavailableException;
@@ -44,6 +46,7 @@ public final class RunExecution implements AutoCloseable {
     private final RegistryClient registry;
     private final RunRegistration registration;
     private final RunDescription run;
+    private final Plan plan;
     private final RunFiles files;
     private final Path outputDirectory;
     private final JsonClient agentConnections;
@@ -62,6 +65,8 @@ public final class RunExecution implements AutoCloseable {
         outputDirectory = files.outputDirectory();
         registry = context.registry();
         run = registration.description();
+        plan = files.getPlan(run);
+        byte[] scheduleJson = plan.encodeSchedule();
 
         Placement placement = Placement.decodeJson(registration.coordinatorData());
         agentConnections = new JsonClient(context.vertx(), context.credentials());
@@ -75,10 +80,11 @@ public final class RunExecution implements AutoCloseable {
                 placement.shards().stream().flatMap(List::stream).toList();
         WitnessClient witness =
                 new WitnessClient(context.vertx(), context.credentials(), new WitnessTopology(witnesses));
-        exporter = new EvidenceExporter(witness, run, files);
+        exporter = new EvidenceExporter(witness, run, scheduleJson, files);
         reporter = new ProgressReporter(listener, exporter::acceptProgress);
-        sealer = new RunSealer(context, run, placement, files, agents, witness, reporter);
-        driver = new PhaseDriver(run.createPlan(), agents, reporter);
+        sealer = new RunSealer(
+                context, run, Sha256.digestBytes(scheduleJson), placement, files, agents, witness, reporter);
+        driver = new PhaseDriver(plan, agents, reporter);
     }
 
     /** Aborts the run unless it is sealed. Its evidence is still judged, and the verdict is never a pass. */
@@ -190,7 +196,7 @@ public final class RunExecution implements AutoCloseable {
 
     private RunResult reportUnpublished(String cause) throws IOException, InterruptedException {
         Verdict verdict = UnpublishedVerdict.writeVerdict(
-                outputDirectory, run, registration.submittedAt(), cause, files.getCommands());
+                outputDirectory, run, plan, registration.submittedAt(), cause, files.getCommands());
         downloadLogs();
         return new RunResult(verdict, false, null);
     }

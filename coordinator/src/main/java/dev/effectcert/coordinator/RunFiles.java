@@ -1,7 +1,9 @@
 package dev.effectcert.coordinator;
 
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.transport.Address;
 import java.io.IOException;
@@ -14,6 +16,9 @@ public interface RunFiles {
     Path outputDirectory();
 
     RunCommands getCommands();
+
+    /** Returns the plan that {@code run} was registered with, whichever harness version registered it. */
+    Plan getPlan(RunDescription run);
 
     /** Returns the build's directory on {@code agent}, or empty while it is being installed. Called concurrently. */
     Optional<String> installBuild(Address agent);
@@ -35,6 +40,12 @@ public interface RunFiles {
         @Override
         public RunCommands getCommands() {
             return new RunCommands(engine, outputDirectory);
+        }
+
+        /** A local run never outlives its harness version. */
+        @Override
+        public Plan getPlan(RunDescription run) {
+            return run.createPlan();
         }
 
         @Override

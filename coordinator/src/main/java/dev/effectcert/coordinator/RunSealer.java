@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 record RunSealer(
         CoordinatorContext context,
         RunDescription run,
+        String scheduleDigest,
         Placement placement,
         RunFiles files,
         AgentGroup agents,
@@ -46,7 +47,9 @@ record RunSealer(
                 agents.sendToAll(agent -> {
                     String buildDirectory =
                             buildDirectories.get(agent.getIndex()).orElseThrow();
-                    agent.getClient().assignRun(placement.createAssignment(run, agent.getIndex(), buildDirectory));
+                    agent.getClient()
+                            .assignRun(
+                                    placement.createAssignment(run, scheduleDigest, agent.getIndex(), buildDirectory));
                 });
                 return;
             }

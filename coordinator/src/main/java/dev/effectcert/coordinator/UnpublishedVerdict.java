@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator;
 
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.UnjudgedVerdict;
 import dev.effectcert.report.text.RunCommands;
@@ -18,10 +19,15 @@ public final class UnpublishedVerdict {
 
     /** Writes the reports, and {@code verdict.json} with the outcome {@code runner_blocked} and {@code "published": false}. */
     public static Verdict writeVerdict(
-            Path outputDirectory, RunDescription run, Instant submittedAt, String cause, RunCommands commands)
+            Path outputDirectory,
+            RunDescription run,
+            Plan plan,
+            Instant submittedAt,
+            String cause,
+            RunCommands commands)
             throws IOException {
         Verdict verdict =
-                RunExecution.addTotalTime(UnjudgedVerdict.createVerdict(run, "", SUMMARY, cause), submittedAt);
+                RunExecution.addTotalTime(UnjudgedVerdict.createVerdict(run, plan, "", SUMMARY, cause), submittedAt);
         RunOutput.writeUnpublished(outputDirectory, verdict, run, commands);
         return verdict;
     }

@@ -1,5 +1,6 @@
 package dev.effectcert.evidence;
 
+import dev.effectcert.plan.Plan;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -8,7 +9,10 @@ import java.util.function.Supplier;
 public interface EvidenceSource {
     RunDescription getRun();
 
-    /** Returns a digest of the run description and of every stream's seal, which commits to every record. */
+    /** Returns the plan that the run executed, which today's planner might not draw. */
+    Plan getPlan();
+
+    /** Returns a digest of the run description, of the stored schedule and of every stream's seal, which commits to every record. */
     String getDigest();
 
     /**

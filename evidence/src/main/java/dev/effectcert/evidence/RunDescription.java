@@ -23,6 +23,7 @@ public record RunDescription(
         int laneCount,
         int shardCount) {
 
+    /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */
     public Plan createPlan() {
         return Plan.create(seed, profile, manifest);
     }

@@ -12,7 +12,7 @@ public record HostGroup(int index, int firstHost, int hostCount) {
         return host >= firstHost && host < firstHost + hostCount;
     }
 
-    List<Integer> drawHosts(Random random, int count) {
+    public List<Integer> drawHosts(Random random, int count) {
         List<Integer> hosts = new ArrayList<>(
                 IntStream.range(firstHost, firstHost + hostCount).boxed().toList());
         Collections.shuffle(hosts, random);

@@ -1,5 +1,6 @@
 package dev.effectcert.plan;
 
+import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -11,30 +12,46 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The workflows, races and faults of a run: a pure function of the seed, the profile and the manifest. */
+/** The workflows, races and faults of a run, either drawn from its seed or decoded from its stored schedule. */
 public final class Plan {
-    private static final Duration MAX_STALL_THRESHOLD = Duration.ofSeconds(1);
-
     private final Profile profile;
     private final Manifest manifest;
+    private final PlanSettings settings;
     private final Schedule schedule;
+    private final Function<Plan, String> digester;
     private final List<Scenario> scenariosAndSpares;
     private final Payloads payloads;
     private final int[] firstSteps;
+    private final int stepCount;
+    private final int controlStepCount;
     private final Set<Integer> gatedSteps = new HashSet<>();
 
-    private Plan(long seed, Profile profile, Manifest manifest) {
+    private Plan(
+            Profile profile,
+            Manifest manifest,
+            PlanSettings settings,
+            Schedule schedule,
+            Function<Plan, String> digester) {
         this.profile = profile;
         this.manifest = manifest;
-        schedule = new ScheduleBuilder(seed, profile, manifest).buildSchedule();
+        this.settings = settings;
+        this.schedule = schedule;
+        this.digester = digester;
         scenariosAndSpares = Stream.concat(
                         getScenarios().stream(), getSpareRounds().stream().flatMap(List::stream))
                 .toList();
-        payloads = new Payloads(seed, profile.load());
+        payloads = new Payloads(settings.payloads());
         firstSteps =
                 getWorkflows().stream().mapToInt(PlannedWorkflow::firstStep).toArray();
+        stepCount =
+                getWorkflows().getLast().firstStep() + getWorkflows().getLast().stepCount();
+        controlStepCount = getWorkflows().stream()
+                .takeWhile(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL)
+                .mapToInt(PlannedWorkflow::stepCount)
+                .sum();
         scenariosAndSpares.forEach(scenario -> gatedSteps.add(scenario.step()));
         getFaults().stream()
                 .filter(fault -> fault.anchor() == Fault.Anchor.AFTER_CLAIM)
@@ -42,13 +59,40 @@ public final class Plan {
     }
 
     /**
-     * Derives the plan.
+     * Draws the plan of a new run: a pure function of the arguments within one harness version.
      *
-     * @throws dev.effectcert.protocol.InvalidInputException if {@code profile} does not admit {@code manifest}
+     * @throws InvalidInputException if {@code profile} does not admit {@code manifest}
      */
     public static Plan create(long seed, Profile profile, Manifest manifest) {
         Admission.checkManifest(profile, manifest);
-        return new Plan(seed, profile, manifest);
+        Schedule schedule = new ScheduleBuilder(seed, profile, manifest).buildSchedule();
+        return fromSchedule(seed, profile, manifest, schedule, plan -> Sha256.digestBytes(plan.encodeSchedule()));
+    }
+
+    /** Creates the plan of another planner's {@code schedule}. {@code digester} computes its schedule digest. */
+    public static Plan fromSchedule(
+            long seed, Profile profile, Manifest manifest, Schedule schedule, Function<Plan, String> digester) {
+        return new Plan(profile, manifest, PlanSettings.derive(seed, profile, manifest), schedule, digester);
+    }
+
+    /**
+     * Decodes the result of {@link #encodeSchedule} of this or an earlier harness version, without the planner.
+     *
+     * @throws InvalidInputException if {@code scheduleJson} is malformed
+     */
+    public static Plan decodeSchedule(byte[] scheduleJson, Profile profile, Manifest manifest) {
+        try {
+            ScheduleFile file = Json.decode(scheduleJson, ScheduleFile.class);
+            return new Plan(
+                    profile, manifest, file.settings(), file.toSchedule(), _ -> Sha256.digestBytes(scheduleJson));
+        } catch (RuntimeException e) {
+            throw new InvalidInputException("the stored schedule is malformed: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the content of a bundle's {@code schedule.json}. */
+    public byte[] encodeSchedule() {
+        return Json.encode(ScheduleFile.fromSchedule(settings, schedule));
     }
 
     public Profile getProfile() {
@@ -64,12 +108,12 @@ public final class Plan {
     }
 
     public String computeScheduleDigest() {
-        return Sha256.digestBytes(Json.encode(schedule));
+        return digester.apply(this);
     }
 
-    /** Returns whether the profile is at least as strong as {@code certification} in every setting. */
+    /** Returns whether the profile was at least as strong as {@code certification} when the run was planned. */
     public boolean isCertifying() {
-        return ProfileStrength.isAtLeast(profile, Profiles.load(Profiles.CERTIFICATION));
+        return settings.certifying();
     }
 
     public List<HostGroup> getGroups() {
@@ -109,7 +153,7 @@ public final class Plan {
 
     /** Returns the number of engine steps. The steps of control races follow them, and then those of canaries. */
     public int getStepCount() {
-        return profile.steps();
+        return stepCount;
     }
 
     /** Canary number N of agent A has the step {@code getFirstCanaryStep() + N * agentCount + A}. */
@@ -128,8 +172,7 @@ public final class Plan {
 
     /** Returns the payload of {@code step}, which consists of ASCII letters, digits and hyphens. */
     public String getPayload(int step) {
-        // The control workflows, one for each host, come first.
-        return payloads.getPayload(step < firstSteps[profile.hosts()] ? 0 : step);
+        return payloads.getPayload(step < controlStepCount ? 0 : step);
     }
 
     /** Returns the indexes, within its workflow, of the steps on which {@code step} depends. */
@@ -146,16 +189,12 @@ public final class Plan {
     }
 
     public Duration getQuietWindow() {
-        return Collections.max(List.of(
-                profile.windows().quietFloor(),
-                manifest.timings().redeliveryHorizon().multipliedBy(2)));
+        return settings.thresholds().quietWindow();
     }
 
     /** The final quiet window must begin within this time of the start of the quiet phase. */
     public Duration getDrainDeadline() {
-        Duration resendLimit =
-                manifest.timings().redeliveryHorizon().plus(profile.windows().redeliverySlack());
-        return Collections.max(List.of(profile.windows().drainDeadline(), resendLimit.multipliedBy(2)));
+        return settings.thresholds().drainDeadline();
     }
 
     /** An agent stops waiting for workflows after this long with no fault active and no sign of progress. */
@@ -185,14 +224,12 @@ public final class Plan {
 
     /** Longer ack delays and stalls are recorded. Shorter ones are well within the engine's timeouts. */
     public Duration getStallThreshold() {
-        return Collections.min(List.of(
-                MAX_STALL_THRESHOLD,
-                Collections.min(listTimeouts(manifest.timings())).dividedBy(2)));
+        return settings.thresholds().stall();
     }
 
     /** A host's longer waits for a service are recorded. A lease renewal may need several requests in sequence. */
     public Duration getServiceDelayThreshold() {
-        return getStallThreshold().dividedBy(5);
+        return settings.thresholds().serviceDelay();
     }
 
     /** Returns the time that a healthy host gets to act where a correct one does nothing that could be awaited. */
@@ -200,7 +237,7 @@ public final class Plan {
         return getStallThreshold().dividedBy(2);
     }
 
-    private static List<Duration> listTimeouts(Timings timings) {
+    static List<Duration> listTimeouts(Timings timings) {
         return List.of(
                 timings.ackTimeout(), Objects.requireNonNullElse(timings.takeoverTimeout(), timings.ackTimeout()));
     }

@@ -3,7 +3,7 @@ package dev.effectcert.plan;
 import java.util.List;
 
 /**
- * The part of a plan that {@code scheduleDigest} covers.
+ * The draws of the planner.
  *
  * @param spareRounds each has at most one scenario of a name, which runs only if none of that name has been staged
  */

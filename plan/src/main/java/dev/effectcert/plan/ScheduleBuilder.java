@@ -14,11 +14,8 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
 
-/**
- * Draws a schedule from a seed. Stored bundles are judged against a plan that is derived again, so the order of the
- * draws is part of the bundle format.
- */
-final class ScheduleBuilder {
+/** Draws a schedule from a seed. The migration of bundle format 1 depends on the order of the draws. */
+public final class ScheduleBuilder {
     private static final int CONTROL_RACES_PER_GROUP = 4;
     private static final int CONTROL_WORKFLOW_STEPS = 3;
     private static final int RACE_WORKFLOW_STEPS = 2;
@@ -34,7 +31,7 @@ final class ScheduleBuilder {
     private final ScheduleDraft draft = new ScheduleDraft();
     private final List<Race> races = new ArrayList<>();
 
-    ScheduleBuilder(long seed, Profile profile, Manifest manifest) {
+    public ScheduleBuilder(long seed, Profile profile, Manifest manifest) {
         this.profile = profile;
         this.manifest = manifest;
         // Hashing decorrelates consecutive seeds.
@@ -44,19 +41,25 @@ final class ScheduleBuilder {
     }
 
     Schedule buildSchedule() {
+        return buildSchedule((_, _, _) -> {
+            ScenarioScheduler scheduler = new ScenarioScheduler(manifest, groups, draft, random);
+            return new ScenarioPlanner.Result(
+                    scheduler.addScenarios(profile.faults().stagedRounds()), scheduler.addSpareRounds());
+        });
+    }
+
+    public Schedule buildSchedule(ScenarioPlanner scenarioPlanner) {
         addGroups();
         addIdleRaces();
-        ScenarioScheduler scheduler = new ScenarioScheduler(manifest, groups, draft, random);
-        List<Scenario> scenarios = scheduler.addScenarios(profile.faults().stagedRounds());
-        List<List<Scenario>> spareRounds = scheduler.addSpareRounds();
+        ScenarioPlanner.Result planned = scenarioPlanner.planScenarios(groups, draft, random);
         List<PlannedWorkflow> load = addLoad();
         addLoadFaults(load);
         return new Schedule(
                 List.copyOf(groups),
                 List.copyOf(races),
                 createControlRaces(),
-                scenarios,
-                List.copyOf(spareRounds),
+                planned.scenarios(),
+                planned.spareRounds(),
                 draft.getFaults(),
                 draft.getWorkflows());
     }

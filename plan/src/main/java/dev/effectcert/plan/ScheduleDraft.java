@@ -4,9 +4,10 @@ import dev.effectcert.plan.PlannedWorkflow.Purpose;
 import dev.effectcert.plan.ScenarioCatalog.FaultTemplate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** The workflows, steps and faults of a schedule that is being built, numbered in the order of their addition. */
-final class ScheduleDraft {
+public final class ScheduleDraft {
     private final List<PlannedWorkflow> workflows = new ArrayList<>();
     private final List<Fault> faults = new ArrayList<>();
     private int stepCount;
@@ -25,8 +26,8 @@ final class ScheduleDraft {
 
     Fault addFault(
             FaultTemplate template, Fault.Role role, HostGroup group, int step, List<Integer> hosts, long holdMs) {
-        faults.add(new Fault(
-                faults.size(),
+        return addFault(id -> new Fault(
+                id,
                 template.kind(),
                 template.anchor(),
                 role,
@@ -35,10 +36,15 @@ final class ScheduleDraft {
                 hosts,
                 template.partition(),
                 holdMs));
+    }
+
+    /** Passes the next fault id to {@code factory}. */
+    public Fault addFault(IntFunction<Fault> factory) {
+        faults.add(factory.apply(faults.size()));
         return faults.getLast();
     }
 
-    PlannedWorkflow addWorkflow(
+    public PlannedWorkflow addWorkflow(
             Purpose purpose, HostGroup group, int host, int length, boolean awaitsDispatch, boolean branched) {
         workflows.add(new PlannedWorkflow(
                 workflows.size(), purpose, group.index(), host, stepCount, length, awaitsDispatch, branched));

@@ -1,7 +1,7 @@
 package dev.effectcert.protocol;
 
 /** A usage error. The message names the input and the cause, and the command line exits 64. */
-public final class InvalidInputException extends RuntimeException {
+public class InvalidInputException extends RuntimeException {
     public InvalidInputException(String message) {
         super(message);
     }

@@ -2,9 +2,11 @@ package dev.effectcert.report;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.UnsupportedVersionException;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.Map;
  */
 record Certificate(
         int formatVersion,
+        int rulesVersion,
         Outcome outcome,
         boolean certifying,
         String evidenceDigest,
@@ -37,6 +40,7 @@ record Certificate(
     static Certificate create(Verdict verdict, RunDescription run, Map<String, String> fileDigests) {
         return new Certificate(
                 FORMAT_VERSION,
+                verdict.rulesVersion(),
                 verdict.outcome(),
                 verdict.certifying(),
                 verdict.evidenceDigest(),
@@ -49,14 +53,23 @@ record Certificate(
         try {
             JsonNode tree = Json.MAPPER.readTree(json);
             if (tree.path("formatVersion").intValue() != FORMAT_VERSION) {
-                throw new InvalidInputException("%s has formatVersion '%s', but only %s is supported"
+                throw new UnsupportedVersionException("%s has formatVersion '%s', but only %s is supported"
                         .formatted(RunOutput.CERTIFICATE_FILE, tree.path("formatVersion"), FORMAT_VERSION));
             }
             tree.required("fileDigests");
-            return Json.MAPPER.treeToValue(tree, Certificate.class);
+            return Json.MAPPER.treeToValue(
+                    Verdict.resolveRulesVersion(RunOutput.CERTIFICATE_FILE, (ObjectNode) tree), Certificate.class);
         } catch (JsonProcessingException | IllegalArgumentException e) {
             throw new InvalidInputException(RunOutput.CERTIFICATE_FILE + " is malformed: " + e.getMessage(), e);
         }
+    }
+
+    /** Ignores {@code exclusions}, which are prose. */
+    boolean matchesVerdict(Verdict verdict, RunDescription expectedRun) {
+        return rulesVersion == verdict.rulesVersion()
+                && outcome == verdict.outcome()
+                && certifying == verdict.certifying()
+                && expectedRun.equals(run);
     }
 
     byte[] encodeJson() {

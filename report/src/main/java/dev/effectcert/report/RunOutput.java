@@ -50,6 +50,7 @@ public final class RunOutput {
             throw new IOException("the evidence in %s has digest %s, but the verdict was judged from %s"
                     .formatted(outputDirectory, evidence.getDigest(), verdict.evidenceDigest()));
         }
+        checkScheduleDigest(evidence, verdict.scheduleDigest());
         VerificationKey publicKey = key.getVerificationKey();
         HtmlReport.Signature signature = new HtmlReport.Signature(publicKey.getFingerprint(), Certificate.EXCLUSIONS);
         writeReports(
@@ -105,6 +106,28 @@ public final class RunOutput {
             return Bundle.open(outputDirectory.resolve(EVIDENCE_DIRECTORY));
         } catch (InvalidBundleException e) {
             throw new InvalidInputException(outputDirectory + " has no readable evidence: " + e.getMessage(), e);
+        }
+    }
+
+    /** Throws {@link InvalidInputException} if the directory has a verdict that names another schedule than {@code evidence} has. */
+    public static void checkSchedule(Path outputDirectory, Bundle evidence) throws IOException {
+        // The evidence digest covers a stored schedule, but not one that was rebuilt.
+        Path verdictFile = outputDirectory.resolve(VERDICT_FILE);
+        if (!evidence.hasStoredSchedule() && Files.exists(verdictFile)) {
+            checkScheduleDigest(
+                    evidence,
+                    Json.MAPPER
+                            .readTree(verdictFile.toFile())
+                            .path("scheduleDigest")
+                            .asText());
+        }
+    }
+
+    static void checkScheduleDigest(Bundle evidence, String expectedDigest) {
+        String digest = evidence.getPlan().computeScheduleDigest();
+        if (!digest.equals(expectedDigest)) {
+            throw new InvalidInputException("%s has scheduleDigest %s, but the schedule of the evidence has %s"
+                    .formatted(VERDICT_FILE, expectedDigest, digest));
         }
     }
 

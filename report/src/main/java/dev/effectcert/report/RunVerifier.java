@@ -1,11 +1,10 @@
 package dev.effectcert.report;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.InvalidBundleException;
 import dev.effectcert.protocol.InvalidInputException;
-import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.UnsupportedVersionException;
 import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
@@ -13,9 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an output directory offline: the signature, each file that it covers, and the judgment of the evidence. */
@@ -24,14 +21,16 @@ public final class RunVerifier {
      * What was found. The directory is verified if and only if {@code problems} is empty.
      *
      * @param key the key that the signature was checked against; null if there was none
-     * @param verdict the reproduced verdict; null if there is a problem
-     * @param signingVersion the harness version that judged the run; null unless the signature and all files are intact
+     * @param verdict the stored verdict; null if there is a problem
+     * @param judgedVerdict what today's rules make of the evidence; null if there is a problem or it was not judged
+     * @param isUnsupported whether the only problem is a signed version number that this harness does not know
      */
     public record Result(
             List<String> problems,
             @Nullable VerificationKey key,
             @Nullable Verdict verdict,
-            @Nullable String signingVersion) {}
+            @Nullable Verdict judgedVerdict,
+            boolean isUnsupported) {}
 
     private final Path directory;
     private final List<String> problems = new ArrayList<>();
@@ -50,22 +49,27 @@ public final class RunVerifier {
     }
 
     private Result runChecks() throws IOException {
-        Verdict verdict = null;
-        String signingVersion = null;
+        boolean isUnsupported = false;
         try {
             Certificate certificate = readSignedCertificate();
             checkFiles(certificate);
             Bundle evidence = checkEvidence(certificate);
             if (problems.isEmpty()) {
-                signingVersion = evidence.getRun().harnessVersion();
-                verdict = reproduceVerdict(certificate, evidence);
+                Verdict stored = Verdict.decodeJson(readFile(RunOutput.VERDICT_FILE));
+                Verdict judged = checkVerdict(stored, certificate, evidence);
+                if (problems.isEmpty()) {
+                    return new Result(List.of(), key, stored, judged, false);
+                }
             }
         } catch (NoSuchFileException e) {
             problems.add(e.getFile() + " is missing");
+        } catch (UnsupportedVersionException e) {
+            isUnsupported = problems.isEmpty();
+            problems.add(e.getMessage());
         } catch (InvalidBundleException | InvalidInputException e) {
             problems.add(e.getMessage());
         }
-        return new Result(List.copyOf(problems), key, problems.isEmpty() ? verdict : null, signingVersion);
+        return new Result(List.copyOf(problems), key, null, null, isUnsupported);
     }
 
     private Certificate readSignedCertificate() throws IOException {
@@ -92,47 +96,37 @@ public final class RunVerifier {
     }
 
     private Bundle checkEvidence(Certificate certificate) throws IOException {
-        Bundle evidence = Bundle.open(directory.resolve(RunOutput.EVIDENCE_DIRECTORY));
-        if (!evidence.getDigest().equals(certificate.evidenceDigest())) {
-            problems.add("evidence/seals.json was altered: it does not match the signed evidenceDigest");
+        Path evidenceDirectory = directory.resolve(RunOutput.EVIDENCE_DIRECTORY);
+        // Before the index is parsed, so that an altered formatVersion is not taken for a newer format.
+        byte[] index = Files.readAllBytes(evidenceDirectory.resolve(Bundle.INDEX_FILE));
+        if (!Sha256.digestBytes(index).equals(certificate.evidenceDigest())) {
+            throw new InvalidInputException(
+                    "evidence/seals.json was altered: it does not match the signed evidenceDigest");
         }
+        Bundle evidence = Bundle.open(evidenceDirectory);
         evidence.findAlterations().forEach(problem -> problems.add(RunOutput.EVIDENCE_DIRECTORY + "/" + problem));
         return evidence;
     }
 
-    private Verdict reproduceVerdict(Certificate certificate, Bundle evidence) throws IOException {
-        byte[] storedJson = readFile(RunOutput.VERDICT_FILE);
-        Verdict stored = Verdict.decodeJson(storedJson);
+    /** Returns the verdict of today's rules, or null if {@code stored} judged nothing. */
+    private @Nullable Verdict checkVerdict(Verdict stored, Certificate certificate, Bundle evidence) {
+        RunOutput.checkScheduleDigest(evidence, stored.scheduleDigest());
         // Evidence that exhausted the heap of several coordinators would probably exhaust this one too.
-        Verdict judged = (UnjudgedVerdict.isAbandoned(stored)
-                        ? UnjudgedVerdict.createAbandoned(evidence)
-                        : Judge.judgeEvidence(evidence))
+        boolean isAbandoned = UnjudgedVerdict.isAbandoned(stored);
+        Verdict judged = (isAbandoned ? UnjudgedVerdict.createAbandoned(evidence) : Judge.judgeEvidence(evidence))
                 .withTotalMs(stored.timings().totalMs());
-        if (!Arrays.equals(storedJson, judged.encodeJson())) {
+        List<String> fields = VerdictComparison.listContradictedFields(stored, judged);
+        if (!fields.isEmpty()) {
             problems.add(
                     "the evidence judges to a different verdict than %s, which harness version %s wrote; differing fields: %s; judged now: %s"
-                            .formatted(
-                                    RunOutput.VERDICT_FILE,
-                                    stored.harnessVersion(),
-                                    listDifferingFields(stored, judged),
-                                    judged.summary()));
-        } else if (!certificate.equals(Certificate.create(judged, evidence.getRun(), certificate.fileDigests()))) {
+                            .formatted(RunOutput.VERDICT_FILE, stored.harnessVersion(), fields, judged.summary()));
+        } else if (!certificate.matchesVerdict(stored, evidence.getRun())) {
             problems.add(RunOutput.CERTIFICATE_FILE + " states an outcome or settings that differ from the evidence");
         }
-        return judged;
+        return isAbandoned ? null : judged;
     }
 
     private byte[] readFile(String name) throws IOException {
         return Files.readAllBytes(directory.resolve(name));
-    }
-
-    private static List<String> listDifferingFields(Verdict stored, Verdict judged) {
-        JsonNode storedTree = Json.MAPPER.valueToTree(stored);
-        return Json.MAPPER
-                .valueToTree(judged)
-                .propertyStream()
-                .filter(field -> !field.getValue().equals(storedTree.get(field.getKey())))
-                .map(Map.Entry::getKey)
-                .toList();
     }
 }

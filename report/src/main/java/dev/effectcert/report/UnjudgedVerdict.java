@@ -25,23 +25,26 @@ public final class UnjudgedVerdict {
     public static Verdict createAbandoned(Bundle evidence) {
         return createVerdict(
                 evidence.getRun(),
+                evidence.getPlan(),
                 evidence.getDigest(),
                 ABANDONED_SUMMARY,
                 "several coordinators in a row ended while judging this run; their heap may be too small");
     }
 
-    /** Returns whether {@code verdict} claims to be one of {@link #createAbandoned}. */
+    /** Returns whether {@code verdict} claims to be one of {@link #createAbandoned}. The judge never skips every row. */
     public static boolean isAbandoned(Verdict verdict) {
-        return ABANDONED_SUMMARY.equals(verdict.summary());
+        return !verdict.requirements().isEmpty()
+                && verdict.requirements().stream().allMatch(row -> row.reason() == Reason.NOT_JUDGED);
     }
 
-    public static Verdict createVerdict(RunDescription run, String evidenceDigest, String summary, String cause) {
-        Plan plan = run.createPlan();
+    public static Verdict createVerdict(
+            RunDescription run, Plan plan, String evidenceDigest, String summary, String cause) {
         List<RequirementResult> requirements = Arrays.stream(Requirement.values())
                 .map(id -> new RequirementResult(id, Status.RUNNER_BLOCKED, Reason.NOT_JUDGED, cause, 0, List.of()))
                 .toList();
         return new Verdict(
                 Verdict.FORMAT_VERSION,
+                Verdict.RULES_VERSION,
                 Outcome.RUNNER_BLOCKED,
                 run.manifest().guarantee(),
                 summary,

@@ -46,7 +46,7 @@ class RunVerifierTest {
 
         assertThat(RunVerifier.verifyDirectory(directory, null))
                 .isEqualTo(RunVerifier.verifyDirectory(directory, key))
-                .isEqualTo(new RunVerifier.Result(List.of(), key, verdict, "test"));
+                .isEqualTo(new RunVerifier.Result(List.of(), key, verdict, verdict, false));
     }
 
     @ParameterizedTest

@@ -103,8 +103,7 @@ class LabWitnessFaultTest {
                 }
             });
         }
-        GroundTruth truth =
-                new GroundTruth(output.resolve("logs"), evidence.getRun().createPlan());
+        GroundTruth truth = new GroundTruth(output.resolve("logs"), evidence.getPlan());
         Map<String, Integer> sendCounts = sumByDeliveryId(truth.sendCounts);
         assertThat(sumByDeliveryId(truth.ackCounts))
                 .isNotEmpty()

@@ -27,7 +27,7 @@ final class RunEvidence {
 
     RunEvidence(Path outputDirectory) throws IOException {
         bundle = Bundle.open(outputDirectory.resolve("evidence"));
-        plan = bundle.getRun().createPlan();
+        plan = bundle.getPlan();
         for (StreamId stream : bundle.getRun().listStreams()) {
             assertThat(bundle.readStream(stream, record -> records.put(record.id(), record)))
                     .isEmpty();

@@ -37,7 +37,7 @@ public final class Judge {
     }
 
     static Verdict judgeEvidence(EvidenceSource source, FindingListener listener, int batchRecordLimit) {
-        Plan plan = source.getRun().createPlan();
+        Plan plan = source.getPlan();
         CompletableFuture<String> scheduleDigest = CompletableFuture.supplyAsync(plan::computeScheduleDigest);
         RunHistory history = RunHistory.scanEvidence(source, plan);
         ResultTable results = new ResultTable(history, listener);
@@ -57,6 +57,7 @@ public final class Judge {
         Verdict.Counts counts = suite.createCounts();
         return new Verdict(
                 Verdict.FORMAT_VERSION,
+                Verdict.RULES_VERSION,
                 outcome,
                 manifest.guarantee(),
                 Summary.summarizeResults(outcome, manifest.guarantee(), rows, counts, coverage.explainedRepeatCount()),

@@ -19,7 +19,7 @@ public enum Outcome {
     }
 
     /** Rolls up {@code statuses}. A set in which nothing was shown to hold is never a pass. */
-    static Outcome fromStatuses(List<Status> statuses) {
+    public static Outcome fromStatuses(List<Status> statuses) {
         if (statuses.contains(Status.UNMET)) {
             return FAIL;
         }

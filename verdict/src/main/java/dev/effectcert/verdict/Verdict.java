@@ -1,8 +1,11 @@
 package dev.effectcert.verdict;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.UnsupportedVersionException;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of {@code verdict.json}.
  *
+ * @param rulesVersion the rules that judged the evidence
  * @param summary one sentence that gives the outcome, the guarantee and the cause
  * @param certifying false if the profile is weaker than {@code certification}
  * @param profile the profile's name
  */
 public record Verdict(
         int formatVersion,
+        int rulesVersion,
         Outcome outcome,
         Guarantee guarantee,
         String summary,
@@ -36,6 +41,11 @@ public record Verdict(
         RunTimings timings) {
 
     public static final int FORMAT_VERSION = 1;
+
+    /** Raise it when released evidence would get a verdict that differs in more than its summary and messages. */
+    public static final int RULES_VERSION = 2;
+
+    private static final String RULES_VERSION_FIELD = "rulesVersion";
 
     public record Engine(String name, @Nullable String version) {}
 
@@ -59,20 +69,36 @@ public record Verdict(
     /**
      * Parses {@code verdict.json}.
      *
-     * @throws InvalidInputException if {@code json} is malformed or has an unknown format version
+     * @throws InvalidInputException if {@code json} is malformed or has an unknown format or rules version
      */
     public static Verdict decodeJson(byte[] json) {
         try {
             JsonNode tree = Json.MAPPER.readTree(json);
             JsonNode version = tree.path("formatVersion");
             if (version.intValue() != FORMAT_VERSION) {
-                throw new InvalidInputException("verdict: formatVersion is '%s', but this harness reads only version %s"
-                        .formatted(version, FORMAT_VERSION));
+                throw new UnsupportedVersionException(
+                        "verdict: formatVersion is '%s', but this harness reads only version %s"
+                                .formatted(version, FORMAT_VERSION));
             }
-            return Json.MAPPER.treeToValue(tree, Verdict.class);
+            return Json.MAPPER.treeToValue(resolveRulesVersion("verdict", (ObjectNode) tree), Verdict.class);
         } catch (IOException e) {
             throw new InvalidInputException("verdict: malformed JSON: " + e.getMessage(), e);
         }
+    }
+
+    /**
+     * Sets an absent {@code rulesVersion} of {@code document} to 1, the version that did not write the field.
+     *
+     * @throws UnsupportedVersionException naming {@code source}, if this harness does not know the version
+     */
+    public static ObjectNode resolveRulesVersion(String source, ObjectNode document) {
+        document.putIfAbsent(RULES_VERSION_FIELD, IntNode.valueOf(1));
+        JsonNode version = document.path(RULES_VERSION_FIELD);
+        if (version.intValue() < 1 || version.intValue() > RULES_VERSION) {
+            throw new UnsupportedVersionException("%s has rulesVersion %s, but this harness knows only versions 1 to %s"
+                    .formatted(source, version, RULES_VERSION));
+        }
+        return document;
     }
 
     /** Returns the bytes of {@code verdict.json}, which are equal for equal verdicts. */
@@ -86,6 +112,7 @@ public record Verdict(
         long quietWindowMs = timings.quietWindowMs();
         return new Verdict(
                 formatVersion,
+                rulesVersion,
                 outcome,
                 guarantee,
                 summary,

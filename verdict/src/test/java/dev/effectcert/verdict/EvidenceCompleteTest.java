@@ -40,6 +40,7 @@ import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.Collections;
@@ -217,6 +218,11 @@ class EvidenceCompleteTest {
             @Override
             public RunDescription getRun() {
                 return evidence.getRun();
+            }
+
+            @Override
+            public Plan getPlan() {
+                return getRun().createPlan();
             }
 
             @Override

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
+import dev.effectcert.plan.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,11 @@ record MemoryEvidence(RunDescription run, Map<StreamId, List<EvidenceRecord>> st
     @Override
     public RunDescription getRun() {
         return run;
+    }
+
+    @Override
+    public Plan getPlan() {
+        return run.createPlan();
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.Objects;
 /**
  * One agent's part in a run.
  *
+ * @param scheduleDigest that of the schedule which the run is judged against; an agent that draws another refuses
  * @param buildDirectory the absolute path, on the agent's machine, of the directory that holds the manifest
  * @param tokenKey the secret key of the run's step tokens
  * @param shards the replicas of each witness shard
@@ -15,6 +16,7 @@ import java.util.Objects;
  */
 public record Assignment(
         RunDescription run,
+        String scheduleDigest,
         int agentIndex,
         String buildDirectory,
         String tokenKey,

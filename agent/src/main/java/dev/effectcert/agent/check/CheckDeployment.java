@@ -45,6 +45,7 @@ final class CheckDeployment implements AutoCloseable {
         Plan plan = run.createPlan();
         Assignment assignment = new Assignment(
                 run,
+                plan.computeScheduleDigest(),
                 0,
                 buildDirectory.toString(),
                 StepTokens.generateKey(),

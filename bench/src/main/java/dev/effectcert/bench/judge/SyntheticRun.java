@@ -66,7 +66,7 @@ public record SyntheticRun(RunDescription description, BitSet duplicatedSteps, B
 
     public Bundle writeEvidence(Path evidenceDirectory) throws IOException {
         Plan plan = description.createPlan();
-        return new BundleWriter(evidenceDirectory, description)
+        return new BundleWriter(evidenceDirectory, description, plan.encodeSchedule())
                 .writeGenerated((chain, _, sink) -> new SyntheticStream(this, plan, chain, sink).writeStream());
     }
 

@@ -48,6 +48,7 @@ public final class LocalRun {
 
     private final Instant submittedAt = Instant.now();
     private final RunDescription run;
+    private final Plan plan;
     private final RunFiles files;
     private final LabSize size;
     private final Path outputDirectory;
@@ -56,6 +57,7 @@ public final class LocalRun {
     /** Checks the build and the machine, and claims {@code outputDirectory}. It starts no process. */
     public LocalRun(String runId, PlanOptions options, Plan plan, LabSize size, Path outputDirectory)
             throws IOException {
+        this.plan = plan;
         this.size = size;
         this.outputDirectory = outputDirectory;
         Path manifestFile = EngineLocator.locateManifest(options.getEngine());
@@ -110,7 +112,8 @@ public final class LocalRun {
                 e.printStackTrace(log);
                 String cause = e instanceof EnvironmentException ? String.valueOf(e.getMessage()) : e.toString();
                 result = new RunResult(
-                        UnpublishedVerdict.writeVerdict(outputDirectory, run, submittedAt, cause, files.getCommands()),
+                        UnpublishedVerdict.writeVerdict(
+                                outputDirectory, run, plan, submittedAt, cause, files.getCommands()),
                         false,
                         null);
             }

@@ -7,6 +7,7 @@ import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
+import dev.effectcert.plan.Plan;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -25,6 +26,11 @@ public final class DefectCollector implements EvidenceSource {
     @Override
     public RunDescription getRun() {
         return source.getRun();
+    }
+
+    @Override
+    public Plan getPlan() {
+        return source.getPlan();
     }
 
     @Override

@@ -35,7 +35,8 @@ public final class ExplainCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Bundle bundle = RunOutput.openEvidence(outputDirectory);
         ForkJoinTask<?> hashing = ForkJoinTask.adapt(bundle::hashStreams).fork();
-        Plan plan = bundle.getRun().createPlan();
+        Plan plan = bundle.getPlan();
+        RunOutput.checkSchedule(outputDirectory, bundle);
         hashing.join();
         DefectCollector evidence = new DefectCollector(bundle);
         StepHistory history = StepHistories.loadHistories(evidence, plan, List.of(step))

@@ -4,7 +4,7 @@ import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.Installation;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.report.RunVerifier;
-import dev.effectcert.report.UnjudgedVerdict;
+import dev.effectcert.report.VerdictComparison;
 import dev.effectcert.report.VerificationKey;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "verify",
         description =
-                "Checks a run's signature and evidence offline, and judges it again. Exits 0 if all is intact, whatever the outcome; 1 if not; 2 if judging needs another harness version.")
+                "Checks a run's signature and evidence offline, and judges it again. Exits 0 if all is intact, whatever the outcome; 1 if not; 2 if it needs a newer harness version.")
 public final class VerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "The output directory of a run.")
     Path outputDirectory = Path.of("");
@@ -36,25 +36,15 @@ public final class VerifyCommand implements Callable<Integer> {
         RunVerifier.Result result = RunVerifier.verifyDirectory(
                 outputDirectory, publicKeyFile == null ? null : VerificationKey.load(publicKeyFile));
         Verdict verdict = result.verdict();
-        // Another version may plan, judge or word differently, so a different verdict then shows no alteration.
-        boolean needsOtherVersion = verdict == null
-                && result.signingVersion() != null
-                && !Installation.getVersion().equals(result.signingVersion());
         if (verdict == null) {
-            System.out.println(TerminalText.escapeControls(
-                    !needsOtherVersion
-                            ? "NOT VERIFIED"
-                            : "NOT REPRODUCED: the signature and the evidence are intact, but judging them needs effectcert %s, and this is %s"
-                                    .formatted(result.signingVersion(), Installation.getVersion())));
-            result.problems().forEach(problem -> System.out.println(TerminalText.escapeControls("  " + problem)));
+            printLine(
+                    result.isUnsupported()
+                            ? "NOT SUPPORTED: the signature is valid, but checking the rest needs a newer effectcert than "
+                                    + Installation.getVersion()
+                            : "NOT VERIFIED");
+            result.problems().forEach(problem -> printLine("  " + problem));
         } else {
-            System.out.println(
-                    UnjudgedVerdict.isAbandoned(verdict)
-                            ? "Verified: the signature and the evidence are intact. Neither the lab nor this command has judged the evidence."
-                            : "Verified: the signature and the evidence are intact, and judge to the same verdict.");
-            System.out.println(
-                    "Verdict:  " + verdict.summary() + (verdict.certifying() ? "" : " The profile is not certifying."));
-            System.out.println(TerminalText.escapeControls("Build:    " + verdict.buildDigest()));
+            printVerdict(verdict, result.judgedVerdict());
         }
         VerificationKey key = result.key();
         if (key != null) {
@@ -64,9 +54,35 @@ public final class VerifyCommand implements Callable<Integer> {
                 System.out.println("Compare the fingerprint with the lab's, or pass --public-key.");
             }
         }
-        if (needsOtherVersion) {
+        if (result.isUnsupported()) {
             return ExitCodes.BLOCKED;
         }
         return verdict == null ? ExitCodes.FAIL : ExitCodes.PASS;
+    }
+
+    private static void printVerdict(Verdict stored, @Nullable Verdict judged) {
+        boolean isReproduced = judged != null && stored.rulesVersion() == judged.rulesVersion();
+        printLine("Verified: the signature and the evidence are intact"
+                + (judged == null
+                        ? ". Neither the lab nor this command has judged the evidence."
+                        : isReproduced
+                                ? ", and judge to the same verdict."
+                                : ". The verdict follows rules version %s, which this harness does not reproduce."
+                                        .formatted(stored.rulesVersion())));
+        // A stored summary is not compared, so a reproduced verdict is printed in today's words.
+        printLine("Verdict:  " + describeVerdict(judged != null && isReproduced ? judged : stored));
+        if (judged != null && !isReproduced) {
+            printLine("Today:    " + describeVerdict(judged));
+            VerdictComparison.describeChanges(stored, judged).forEach(VerifyCommand::printLine);
+        }
+        printLine("Build:    " + stored.buildDigest());
+    }
+
+    private static String describeVerdict(Verdict verdict) {
+        return verdict.summary() + (verdict.certifying() ? "" : " The profile is not certifying.");
+    }
+
+    private static void printLine(String line) {
+        System.out.println(TerminalText.escapeControls(line));
     }
 }

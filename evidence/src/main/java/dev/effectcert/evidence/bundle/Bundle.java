@@ -6,6 +6,8 @@ import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.migration.Version1Migration;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import java.io.IOException;
@@ -23,34 +25,51 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The evidence of a sealed run in a directory. Only verified records are read. Thread-safe. */
 public final class Bundle implements EvidenceSource {
+    public static final String INDEX_FILE = BundleIndex.INDEX_FILE;
 
     private final Path directory;
     private final BundleIndex index;
     private final RunDescription run;
     private final Map<StreamId, StreamFile> verifiedFiles = new ConcurrentHashMap<>();
+    // Null in format 1.
+    private final byte @Nullable [] scheduleJson;
+    private @Nullable Plan plan;
 
-    Bundle(Path directory, BundleIndex index, RunDescription run) {
+    Bundle(Path directory, BundleIndex index, RunDescription run, byte @Nullable [] scheduleJson) {
         this.directory = directory;
         this.index = index;
         this.run = run;
+        this.scheduleJson = scheduleJson;
     }
 
     /**
      * Opens the {@code evidence} directory of a run's output.
      *
-     * @throws InvalidBundleException naming the file, if the index or the run description is missing or altered
+     * @throws InvalidBundleException naming the file, if the index, run description or schedule is missing or altered
      */
     public static Bundle open(Path directory) throws IOException {
         BundleIndex index = BundleIndex.parseIndex(readFile(directory, BundleIndex.INDEX_FILE));
-        byte[] runJson = readFile(directory, BundleIndex.RUN_FILE);
-        if (!Sha256.digestBytes(runJson).equals(index.runDigest())) {
-            throw new InvalidBundleException(
-                    BundleIndex.RUN_FILE + " does not match its digest in " + BundleIndex.INDEX_FILE);
+        byte[] runJson = readVerifiedFile(directory, BundleIndex.RUN_FILE, index.runDigest());
+        String scheduleDigest = index.scheduleDigest();
+        return new Bundle(
+                directory,
+                index,
+                Json.MAPPER.readValue(runJson, RunDescription.class),
+                scheduleDigest == null ? null : readVerifiedFile(directory, BundleIndex.SCHEDULE_FILE, scheduleDigest));
+    }
+
+    @Override
+    public synchronized Plan getPlan() {
+        if (plan == null) {
+            plan = scheduleJson == null
+                    ? Version1Migration.rebuildPlan(run.seed(), run.profile(), run.manifest())
+                    : Plan.decodeSchedule(scheduleJson, run.profile(), run.manifest());
         }
-        return new Bundle(directory, index, Json.MAPPER.readValue(runJson, RunDescription.class));
+        return plan;
     }
 
     @Override
@@ -72,6 +91,11 @@ public final class Bundle implements EvidenceSource {
     public Optional<String> scanStream(
             StreamId stream, RecordFilter filter, Supplier<Consumer<EvidenceRecord>> consumers) {
         return getFile(stream).scanRecords(filter, consumers).or(() -> findSealDefect(stream));
+    }
+
+    /** Returns false for format 1, whose plan is rebuilt from the seed. */
+    public boolean hasStoredSchedule() {
+        return scheduleJson != null;
     }
 
     /** Lists the seals of the streams that their writers closed and that were exported in full. Reads no stream. */
@@ -99,6 +123,9 @@ public final class Bundle implements EvidenceSource {
                 .flatMap(stream -> getFile(stream).alteration().stream())
                 .collect(Collectors.toCollection(ArrayList::new));
         Set<String> expectedNames = new HashSet<>(List.of(BundleIndex.INDEX_FILE, BundleIndex.RUN_FILE));
+        if (scheduleJson != null) {
+            expectedNames.add(BundleIndex.SCHEDULE_FILE);
+        }
         run.listStreams().forEach(stream -> expectedNames.add(BundleIndex.getFileName(stream)));
         try (Stream<Path> files = Files.list(directory)) {
             files.map(file -> directory.relativize(file).toString())
@@ -131,6 +158,14 @@ public final class Bundle implements EvidenceSource {
         return seal.closedByWriter()
                 ? Optional.empty()
                 : Optional.of("stream " + stream + " was not closed by its writer");
+    }
+
+    private static byte[] readVerifiedFile(Path directory, String name, String expectedDigest) throws IOException {
+        byte[] content = readFile(directory, name);
+        if (!Sha256.digestBytes(content).equals(expectedDigest)) {
+            throw new InvalidBundleException(name + " does not match its digest in " + BundleIndex.INDEX_FILE);
+        }
+        return content;
     }
 
     private static byte[] readFile(Path directory, String name) throws IOException {

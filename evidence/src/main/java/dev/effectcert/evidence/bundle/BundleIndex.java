@@ -1,23 +1,33 @@
 package dev.effectcert.evidence.bundle;
 
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.UnsupportedVersionException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code seals.json}. It commits to every other byte of the bundle, so its digest is the evidence digest.
  *
+ * @param scheduleDigest null in format 1, which stored no schedule
  * @param seals the seals from the registry; a stream that could be neither closed nor recovered has none
  * @param exported the end of each stream file, which precedes the seal if the witness could not supply all batches
  */
-record BundleIndex(int formatVersion, String runDigest, List<StreamSeal> seals, List<StreamSeal> exported) {
-    static final int FORMAT_VERSION = 1;
+record BundleIndex(
+        int formatVersion,
+        String runDigest,
+        @Nullable String scheduleDigest,
+        List<StreamSeal> seals,
+        List<StreamSeal> exported) {
+    static final int FORMAT_VERSION = 2;
+    static final String SCHEDULE_FILE = "schedule.json";
     static final String INDEX_FILE = "seals.json";
     static final String RUN_FILE = "run.json";
 
@@ -27,24 +37,28 @@ record BundleIndex(int formatVersion, String runDigest, List<StreamSeal> seals, 
 
     static BundleIndex parseIndex(byte[] json) throws IOException {
         try {
-            int version = Json.MAPPER.readTree(json).path("formatVersion").asInt();
-            if (version != FORMAT_VERSION) {
-                throw new InvalidBundleException(INDEX_FILE + " has formatVersion " + version + ", but only "
-                        + FORMAT_VERSION + " is supported");
+            JsonNode tree = Json.MAPPER.readTree(json);
+            int version = tree.path("formatVersion").asInt();
+            if (version < 1 || version > FORMAT_VERSION) {
+                throw new UnsupportedVersionException(INDEX_FILE + " has formatVersion " + version + ", but only 1 to "
+                        + FORMAT_VERSION + " are supported");
             }
-            BundleIndex index = Json.MAPPER
-                    .readerFor(BundleIndex.class)
-                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-                    .readValue(json);
+            BundleIndex index = Json.MAPPER.readValue(json, BundleIndex.class);
             if (!Arrays.equals(json, Json.encode(index))
-                    || index.seals.contains(null)
-                    || index.exported.contains(null)) {
+                    || !Stream.of("runDigest", "seals", "exported").allMatch(tree::has)
+                    || (index.scheduleDigest == null) != (version == 1)
+                    || !isComplete(tree.path("seals"))
+                    || !isComplete(tree.path("exported"))) {
                 throw new InvalidBundleException(INDEX_FILE + " was altered: it is not in canonical form");
             }
             return index;
         } catch (JacksonException e) {
             throw new InvalidBundleException(INDEX_FILE + " was altered: " + e.getOriginalMessage(), e);
         }
+    }
+
+    private static boolean isComplete(JsonNode seals) {
+        return seals.valueStream().allMatch(seal -> seal.has("stream") && seal.has("chainHash"));
     }
 
     Optional<StreamSeal> findSeal(StreamId stream) {

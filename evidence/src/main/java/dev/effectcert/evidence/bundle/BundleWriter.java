@@ -46,18 +46,31 @@ public final class BundleWriter {
 
     private final Path directory;
     private final RunDescription run;
+    private final byte[] scheduleJson;
     private final Map<StreamId, HashChain> writtenChains = new ConcurrentHashMap<>();
 
-    public BundleWriter(Path directory, RunDescription run) {
+    /** {@code scheduleJson} is the encoded schedule that the run executes. */
+    public BundleWriter(Path directory, RunDescription run, byte[] scheduleJson) {
         this.directory = directory;
         this.run = run;
+        this.scheduleJson = scheduleJson;
     }
 
-    /** Writes a bundle without a witness. Every stream of {@code run} is closed, and holds its entry of {@code records}. */
+    /** Only for copying streams: the bundle's schedule is empty, so it cannot be judged. */
+    public BundleWriter(Path directory, RunDescription run) {
+        this(directory, run, new byte[0]);
+    }
+
+    /** Writes a bundle with today's plan of {@code run}; see {@link #writeClosed}. */
     public static Bundle writeRecords(Path directory, RunDescription run, Map<StreamId, List<EvidenceRecord>> records)
             throws IOException {
+        return new BundleWriter(directory, run, run.createPlan().encodeSchedule()).writeClosed(records);
+    }
+
+    /** Writes a bundle without a witness. Every stream is closed, and holds its entry of {@code records}. */
+    public Bundle writeClosed(Map<StreamId, List<EvidenceRecord>> records) throws IOException {
         long writerId = 1;
-        return new BundleWriter(directory, run).writeGenerated((chain, _, sink) -> {
+        return writeGenerated((chain, _, sink) -> {
             for (EvidenceRecord record : records.getOrDefault(chain.getStream(), List.of())) {
                 sink.acceptBatch(chain.createBatch(writerId, List.of(RecordCodec.encodeRecord(record))));
             }
@@ -71,7 +84,8 @@ public final class BundleWriter {
 
     /** Writes what the streams hold so far, and no index. The result reports every stream as having no seal. */
     public Bundle writeUnsealed(StreamSupplier supplier) throws IOException {
-        return new Bundle(directory, createIndex(List.of(), writeStreams(supplier, _ -> Long.MAX_VALUE)), run);
+        return new Bundle(
+                directory, createIndex(List.of(), writeStreams(supplier, _ -> Long.MAX_VALUE)), run, scheduleJson);
     }
 
     /** Completes the bundle. A stream without an entry in {@code seals} is stored empty, as defective. */
@@ -92,11 +106,17 @@ public final class BundleWriter {
     }
 
     private BundleIndex createIndex(List<StreamSeal> seals, List<StreamSeal> exported) {
-        return new BundleIndex(BundleIndex.FORMAT_VERSION, Sha256.digestBytes(Json.encode(run)), seals, exported);
+        return new BundleIndex(
+                BundleIndex.FORMAT_VERSION,
+                Sha256.digestBytes(Json.encode(run)),
+                Sha256.digestBytes(scheduleJson),
+                seals,
+                exported);
     }
 
     private Bundle writeIndex(BundleIndex index) throws IOException {
         syncPath(Files.write(directory.resolve(BundleIndex.RUN_FILE), Json.encode(run)));
+        syncPath(Files.write(directory.resolve(BundleIndex.SCHEDULE_FILE), scheduleJson));
         syncPath(Files.write(directory.resolve(BundleIndex.INDEX_FILE), Json.encode(index)));
         syncPath(directory);
         syncPath(directory.resolve(".."));

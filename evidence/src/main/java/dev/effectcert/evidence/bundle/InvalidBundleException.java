@@ -2,7 +2,7 @@ package dev.effectcert.evidence.bundle;
 
 import java.io.IOException;
 
-/** The index or the run description of a bundle is missing, altered, or of an unknown format version. */
+/** The index, run description or schedule of a bundle is missing or altered. */
 public final class InvalidBundleException extends IOException {
     InvalidBundleException(String message) {
         super(message);

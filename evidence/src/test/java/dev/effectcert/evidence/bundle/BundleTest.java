@@ -13,6 +13,7 @@ import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.stream.HashChain;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.UnsupportedVersionException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -52,7 +53,7 @@ class BundleTest {
     @Test
     void shouldNameTheFileOfEveryChangedRemovedOrAddedByte() throws IOException {
         writeBundle();
-        for (String name : List.of("seals.json", "run.json", FIRST + ".stream", SECOND + ".stream")) {
+        for (String name : List.of("seals.json", "run.json", "schedule.json", FIRST + ".stream", SECOND + ".stream")) {
             Path file = directory.resolve(name);
             byte[] original = Files.readAllBytes(file);
             List<byte[]> alterations = new ArrayList<>();
@@ -102,14 +103,15 @@ class BundleTest {
 
     @Test
     void shouldRefuseAnUnknownFormatVersion() throws IOException {
-        Files.writeString(directory.resolve("seals.json"), "{\"formatVersion\":2}");
+        Files.writeString(directory.resolve("seals.json"), "{\"formatVersion\":3}");
 
         assertThatThrownBy(() -> Bundle.open(directory))
-                .hasMessage("seals.json has formatVersion 2, but only 1 is supported");
+                .hasMessage("seals.json has formatVersion 3, but only 1 to 2 are supported");
     }
 
     private Bundle writeBundle() throws IOException {
-        return BundleWriter.writeRecords(directory, RUN, Map.of(FIRST, RECORDS));
+        return new BundleWriter(directory, RUN, "{}".getBytes(StandardCharsets.UTF_8))
+                .writeClosed(Map.of(FIRST, RECORDS));
     }
 
     private String describeDefects() throws IOException {
@@ -118,7 +120,7 @@ class BundleTest {
             return bundle.findAlterations()
                     + bundle.readStream(FIRST, _ -> {}).orElse("")
                     + bundle.readStream(SECOND, _ -> {}).orElse("");
-        } catch (InvalidBundleException e) {
+        } catch (InvalidBundleException | UnsupportedVersionException e) {
             return e.getMessage();
         }
     }

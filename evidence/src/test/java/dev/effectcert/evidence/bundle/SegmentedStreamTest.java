@@ -139,7 +139,7 @@ class SegmentedStreamTest {
     }
 
     private Bundle writeBundle() throws IOException {
-        return BundleWriter.writeRecords(directory, BundleTest.RUN, Map.of(STREAM, RECORDS));
+        return new BundleWriter(directory, BundleTest.RUN).writeClosed(Map.of(STREAM, RECORDS));
     }
 
     private Path getFile() {

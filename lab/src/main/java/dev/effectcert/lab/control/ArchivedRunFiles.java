@@ -5,6 +5,7 @@ import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Build;
@@ -14,6 +15,7 @@ import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.JsonClient;
@@ -40,15 +42,18 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     private final LabContext lab;
     private final RunSpec spec;
     private final Build build;
+    private final Plan plan;
     private final ScratchDirectory scratch;
     private final Path outputDirectory;
     private final Path evidenceDirectory;
     private final JsonClient client;
 
-    ArchivedRunFiles(LabContext lab, RunSpec spec, Build build, ScratchDirectory scratch) throws IOException {
+    ArchivedRunFiles(LabContext lab, RunSpec spec, Build build, Plan plan, ScratchDirectory scratch)
+            throws IOException {
         this.lab = lab;
         this.spec = spec;
         this.build = build;
+        this.plan = plan;
         this.scratch = scratch;
         outputDirectory = Files.createDirectory(scratch.resolve("output"));
         evidenceDirectory = outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY);
@@ -64,6 +69,11 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     @Override
     public RunCommands getCommands() {
         return new RunCommands("./" + build.manifestName(), Path.of("runs", spec.runId()));
+    }
+
+    @Override
+    public Plan getPlan(RunDescription run) {
+        return plan;
     }
 
     @Override

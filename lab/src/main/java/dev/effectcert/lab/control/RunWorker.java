@@ -11,6 +11,7 @@ import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RunSpec;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.transport.Address;
 import dev.effectcert.witness.gateway.StepTokens;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,9 @@ final class RunWorker {
             }
         } catch (StaleEpochException _) {
             lab.session().closeSession();
+        } catch (RunPlans.RejectedRunException e) {
+            LOG.warn("Run {} is cancelled: {}", spec.runId(), e.getMessage());
+            lab.store().updateRun(spec.runId(), run -> run.withRejection(String.valueOf(e.getMessage())));
         } catch (IOException | RuntimeException e) {
             problem = e.toString();
             if (lab.session().isOpen()) {
@@ -80,11 +85,13 @@ final class RunWorker {
         return lab.store().getRun(spec.runId()).getState().isFinal();
     }
 
-    private RunResult executeRun(ScratchDirectory scratch) throws IOException, InterruptedException {
+    private RunResult executeRun(ScratchDirectory scratch)
+            throws IOException, InterruptedException, RunPlans.RejectedRunException {
         Build build = lab.builds().getBuild(spec.archiveDigest());
-        RunRegistration registration =
-                lab.coordinator().registry().getRun(spec.runId()).orElseGet(() -> createRegistration(build));
-        try (ArchivedRunFiles files = new ArchivedRunFiles(lab, spec, build, scratch);
+        Optional<RunRegistration> stored = lab.coordinator().registry().getRun(spec.runId());
+        RunRegistration registration = stored.orElseGet(() -> createRegistration(build));
+        Plan plan = new RunPlans(lab, scratch).loadPlan(registration.description(), stored.isPresent());
+        try (ArchivedRunFiles files = new ArchivedRunFiles(lab, spec, build, plan, scratch);
                 RunExecution current = new RunExecution(lab.coordinator(), registration, files, this::acceptProgress)) {
             execution = current;
             return current.executeRun();

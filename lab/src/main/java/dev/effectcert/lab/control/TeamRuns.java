@@ -102,7 +102,9 @@ public final class TeamRuns {
 
     private List<RunStatus> describeRuns(List<RunRecord> runs) {
         if (runs.stream().noneMatch(run -> run.getState() == RunState.QUEUED)) {
-            return runs.stream().map(run -> describeRun(run, null, null)).toList();
+            return runs.stream()
+                    .map(run -> describeRun(run, null, run.rejection()))
+                    .toList();
         }
         Map<String, Integer> queuePositions = new HashMap<>();
         store.listQueue().forEach(run -> queuePositions.put(run.getId(), queuePositions.size() + 1));
@@ -113,11 +115,11 @@ public final class TeamRuns {
                                 run,
                                 queuePositions.get(run.getId()),
                                 queueProblems.apply(run.spec()).orElse(null))
-                        : describeRun(run, null, null))
+                        : describeRun(run, null, run.rejection()))
                 .toList();
     }
 
-    private RunStatus describeRun(RunRecord run, @Nullable Integer queuePosition, @Nullable String queueProblem) {
+    private RunStatus describeRun(RunRecord run, @Nullable Integer queuePosition, @Nullable String problem) {
         RunSpec spec = run.spec();
         Allocation allocation = run.allocation();
         Optional<RunWorker> worker = scheduler.findWorker(run.getId()).filter(_ -> run.getState() == RunState.RUNNING);
@@ -132,7 +134,7 @@ public final class TeamRuns {
                 allocation == null ? null : allocation.startedAt(),
                 run.listShares().stream().collect(Collectors.toMap(Allocation.Share::agent, Allocation.Share::hosts)),
                 worker.map(RunWorker::getProgress).orElse(null),
-                worker.map(RunWorker::getProblem).orElse(queueProblem),
+                worker.map(RunWorker::getProblem).orElse(problem),
                 run.cancelRequested(),
                 run.completion(),
                 run.archives().evidencePurged());

@@ -7,14 +7,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The results of a run in the archive store.
  *
+ * @param schedule deleted once the run has {@code reports}; {@code evidence} holds the schedule too
  * @param purgedReports the archive with logs that {@code reports} has replaced
  */
 public record RunArchives(
+        @Nullable Archive schedule,
         @Nullable Archive evidence,
         @Nullable Archive reports,
         boolean evidencePurged,
         @Nullable Archive purgedReports) {
-    static final RunArchives NONE = new RunArchives(null, null, false, null);
+    static final RunArchives NONE = new RunArchives(null, null, null, false, null);
 
     public record Archive(String digest, long byteCount) {}
 
@@ -27,28 +29,35 @@ public record RunArchives(
     }
 
     Stream<Archive> listStored() {
-        return Stream.concat(Stream.ofNullable(reports), Stream.ofNullable(evidencePurged ? null : evidence));
+        return Stream.concat(
+                Stream.ofNullable(reports == null ? schedule : reports),
+                Stream.ofNullable(evidencePurged ? null : evidence));
     }
 
     Stream<Archive> listPurged() {
-        return Stream.concat(Stream.ofNullable(purgedReports), Stream.ofNullable(evidencePurged ? evidence : null));
+        return Stream.of(purgedReports, evidencePurged ? evidence : null, reports == null ? null : schedule)
+                .filter(Objects::nonNull);
+    }
+
+    RunArchives withSchedule(Archive archive) {
+        return new RunArchives(archive, evidence, reports, evidencePurged, purgedReports);
     }
 
     RunArchives withEvidence(Archive archive) {
-        return new RunArchives(archive, reports, evidencePurged, purgedReports);
+        return new RunArchives(schedule, archive, reports, evidencePurged, purgedReports);
     }
 
     RunArchives withReports(Archive archive) {
-        return new RunArchives(evidence, archive, evidencePurged, purgedReports);
+        return new RunArchives(schedule, evidence, archive, evidencePurged, purgedReports);
     }
 
     RunArchives withPurgedEvidence() {
-        return new RunArchives(evidence, reports, true, purgedReports);
+        return new RunArchives(schedule, evidence, reports, true, purgedReports);
     }
 
     RunArchives withPurgedLogs(Archive reportsWithoutLogs) {
         return purgedReports != null || reportsWithoutLogs.equals(reports)
                 ? this
-                : new RunArchives(evidence, reportsWithoutLogs, evidencePurged, reports);
+                : new RunArchives(schedule, evidence, reportsWithoutLogs, evidencePurged, reports);
     }
 }

@@ -8,15 +8,20 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The durable state of a lab run. */
+/**
+ * The durable state of a lab run.
+ *
+ * @param rejection why the lab itself cancelled the run
+ */
 public record RunRecord(
         RunSpec spec,
         @Nullable Allocation allocation,
         boolean cancelRequested,
         RunArchives archives,
-        @Nullable Completion completion) {
+        @Nullable Completion completion,
+        @Nullable String rejection) {
     static RunRecord createQueued(RunSpec spec) {
-        return new RunRecord(spec, null, false, RunArchives.NONE, null);
+        return new RunRecord(spec, null, false, RunArchives.NONE, null, null);
     }
 
     public String getId() {
@@ -63,12 +68,23 @@ public record RunRecord(
 
     /** Has no effect on a run that has left the queue. */
     public RunRecord withAllocation(Allocation newAllocation) {
-        return getState() == RunState.QUEUED ? new RunRecord(spec, newAllocation, false, archives, null) : this;
+        return getState() == RunState.QUEUED
+                ? new RunRecord(spec, newAllocation, false, archives, null, rejection)
+                : this;
     }
 
     /** Has no effect on a run in a final state. */
     public RunRecord withCancellation() {
-        return getState().isFinal() ? this : new RunRecord(spec, allocation, true, archives, null);
+        return getState().isFinal() ? this : new RunRecord(spec, allocation, true, archives, null, rejection);
+    }
+
+    /** Cancels a run that no agent has received, and frees its allocation. */
+    public RunRecord withRejection(String cause) {
+        return new RunRecord(spec, null, true, archives, null, cause);
+    }
+
+    public RunRecord withSchedule(Archive schedule) {
+        return withArchives(archives.withSchedule(schedule));
     }
 
     public RunRecord withEvidence(Archive evidence) {
@@ -76,7 +92,8 @@ public record RunRecord(
     }
 
     public RunRecord withCompletion(Archive reports, Completion newCompletion) {
-        return new RunRecord(spec, allocation, cancelRequested, archives.withReports(reports), newCompletion);
+        return new RunRecord(
+                spec, allocation, cancelRequested, archives.withReports(reports), newCompletion, rejection);
     }
 
     public RunRecord withPurgedEvidence() {
@@ -89,6 +106,6 @@ public record RunRecord(
     }
 
     private RunRecord withArchives(RunArchives newArchives) {
-        return new RunRecord(spec, allocation, cancelRequested, newArchives, completion);
+        return new RunRecord(spec, allocation, cancelRequested, newArchives, completion, rejection);
     }
 }

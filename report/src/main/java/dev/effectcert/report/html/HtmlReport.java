@@ -96,7 +96,7 @@ public record HtmlReport(
         if (results.isEmpty()) {
             return List.of();
         }
-        Plan plan = evidence.getRun().createPlan();
+        Plan plan = evidence.getPlan();
         Map<Requirement, Set<Finding>> selected = selectFindings(results, plan);
         Map<Integer, StepHistory> histories = StepHistories.loadHistories(
                 evidence,

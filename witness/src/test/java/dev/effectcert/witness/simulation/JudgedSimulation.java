@@ -178,6 +178,11 @@ final class JudgedSimulation implements EvidenceSource {
     }
 
     @Override
+    public Plan getPlan() {
+        return PLAN;
+    }
+
+    @Override
     public String getDigest() {
         return "sha256:0";
     }

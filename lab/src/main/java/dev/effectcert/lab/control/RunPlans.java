@@ -1,0 +1,65 @@
+package dev.effectcert.lab.control;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.lab.archive.ArchiveExtractor;
+import dev.effectcert.lab.archive.ScratchDirectory;
+import dev.effectcert.lab.archive.ZipWriter;
+import dev.effectcert.lab.queue.RunArchives.Archive;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.migration.Version1Migration;
+import dev.effectcert.protocol.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Archives a run's schedule before the run is registered, so that a successor of any version judges against it. */
+record RunPlans(LabContext lab, ScratchDirectory scratch) {
+    /** The run was queued by a harness version that accepted it, and this version's planner does not. */
+    static final class RejectedRunException extends Exception {
+        RejectedRunException(InvalidInputException cause) {
+            super("the lab was upgraded, and no longer accepts this run: " + cause.getMessage(), cause);
+        }
+    }
+
+    Plan loadPlan(RunDescription run, boolean isRegistered)
+            throws IOException, InterruptedException, RejectedRunException {
+        if (!isRegistered) {
+            return createPlan(run);
+        }
+        Archive schedule = lab.store().getRun(run.runId()).archives().schedule();
+        if (schedule == null) {
+            return Version1Migration.rebuildPlan(run.seed(), run.profile(), run.manifest());
+        }
+        lab.archives().fetchFile(schedule.digest(), getArchivePath());
+        ArchiveExtractor.extractArchive(getArchivePath(), getDirectory(), Long.MAX_VALUE);
+        return Plan.decodeSchedule(Files.readAllBytes(getSchedulePath(run)), run.profile(), run.manifest());
+    }
+
+    private Plan createPlan(RunDescription run) throws IOException, InterruptedException, RejectedRunException {
+        Plan plan;
+        try {
+            plan = run.createPlan();
+        } catch (InvalidInputException e) {
+            throw new RejectedRunException(e);
+        }
+        Files.createDirectory(getDirectory());
+        Files.write(getSchedulePath(run), plan.encodeSchedule());
+        ZipWriter.writeDirectory(getDirectory(), _ -> true, getArchivePath());
+        Archive schedule = new Archive(lab.archives().storeFile(getArchivePath()), Files.size(getArchivePath()));
+        lab.store().updateRun(run.runId(), record -> record.withSchedule(schedule));
+        return plan;
+    }
+
+    private Path getArchivePath() {
+        return scratch.resolve("schedule.zip");
+    }
+
+    private Path getDirectory() {
+        return scratch.resolve("schedule");
+    }
+
+    /** With the run id in it, no two runs share an archive, so the end of one deletes nothing that another needs. */
+    private Path getSchedulePath(RunDescription run) {
+        return getDirectory().resolve(run.runId() + ".json");
+    }
+}

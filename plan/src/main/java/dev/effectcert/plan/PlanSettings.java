@@ -1,0 +1,13 @@
+package dev.effectcert.plan;
+
+import dev.effectcert.protocol.manifest.Manifest;
+
+/** What the planner decides besides the {@link Schedule}. It is stored too, because a later planner may decide otherwise. */
+record PlanSettings(boolean certifying, Thresholds thresholds, Payloads.Settings payloads) {
+    static PlanSettings derive(long seed, Profile profile, Manifest manifest) {
+        return new PlanSettings(
+                ProfileStrength.isAtLeast(profile, Profiles.load(Profiles.CERTIFICATION)),
+                Thresholds.derive(profile.windows(), manifest.timings()),
+                Payloads.Settings.derive(seed, profile.load()));
+    }
+}

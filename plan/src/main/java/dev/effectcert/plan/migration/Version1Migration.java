@@ -1,0 +1,28 @@
+package dev.effectcert.plan.migration;
+
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.ScenarioPlanner;
+import dev.effectcert.plan.Schedule;
+import dev.effectcert.plan.ScheduleBuilder;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.manifest.Manifest;
+
+/**
+ * Rebuilds, in memory, the schedule of a run from bundle format 1, which stored none. This package keeps that format's
+ * scenarios. The other draws are shared with {@link ScheduleBuilder} for as long as {@code Version1MigrationTest} passes.
+ */
+public final class Version1Migration {
+    private Version1Migration() {}
+
+    /** The plan's schedule digest is the one in the run's verdict. Whether it is certifying follows today's criteria. */
+    public static Plan rebuildPlan(long seed, Profile profile, Manifest manifest) {
+        Schedule schedule = new ScheduleBuilder(seed, profile, manifest).buildSchedule((groups, draft, random) -> {
+            Version1Scheduler scheduler = new Version1Scheduler(manifest, groups, draft, random);
+            return new ScenarioPlanner.Result(
+                    scheduler.addScenarios(profile.faults().stagedRounds()), scheduler.addSpareRounds());
+        });
+        return Plan.fromSchedule(seed, profile, manifest, schedule, _ -> Sha256.digestBytes(Json.encode(schedule)));
+    }
+}
