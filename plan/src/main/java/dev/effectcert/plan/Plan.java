@@ -53,6 +53,8 @@ public final class Plan {
                 .mapToInt(PlannedWorkflow::stepCount)
                 .sum();
         scenariosAndSpares.forEach(scenario -> gatedSteps.add(scenario.step()));
+        // A gate entry shows each racer that runs the body, even if their effects have equal ids.
+        getRaces().forEach(race -> gatedSteps.add(race.step()));
         getFaults().stream()
                 .filter(fault -> fault.anchor() == Fault.Anchor.AFTER_CLAIM)
                 .forEach(fault -> gatedSteps.add(fault.step()));

@@ -97,9 +97,10 @@ public final class ScheduleBuilder {
             addIdleRace(Race.Order.LATECOMER, getNextRaceGroup().drawHosts(random, width), 0);
         }
         int executors = manifest.host().executors();
-        for (int width : drawRaceWidths(executors > 1 ? counts.withinHost() : 0)) {
+        // One race tests the declaration of a single executor. If that is true, the race lasts barrierTimeout.
+        for (int width : drawRaceWidths(executors > 1 ? counts.withinHost() : Math.min(1, counts.withinHost()))) {
             int host = getNextRaceGroup().drawHosts(random, 1).getFirst();
-            addIdleRace(Race.Order.TOGETHER, Collections.nCopies(Math.min(width, executors), host), 0);
+            addIdleRace(Race.Order.TOGETHER, Collections.nCopies(Math.clamp(executors, 2, width), host), 0);
         }
     }
 

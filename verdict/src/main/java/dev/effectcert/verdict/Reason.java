@@ -84,6 +84,34 @@ public enum Reason {
             UNOBSERVABLE,
             "An effect's payload differs from its step's.",
             "Send each step's payload unchanged, in retries and recoveries too."),
+    EXECUTION_ID_REUSED(
+            UNOBSERVABLE,
+            "An executionId named more than one run of a body, so a repeat would count as a retry.",
+            "Generate a random executionId each time a step's body runs."),
+    GATE_NOT_AWAITED(
+            UNOBSERVABLE,
+            "A gated step's effect did not follow the response to its own gate entry.",
+            "Wait for /v1/gate-entries without a timeout, and send the effect with the entry's executionId."),
+    COMPLETION_PREMATURE(
+            UNOBSERVABLE,
+            "A workflow was reported complete before a step's body had finished.",
+            "Report completed only when every step is complete or abandoned."),
+    UNDECLARED_TAKEOVER(
+            UNOBSERVABLE,
+            "Another host took over a step, but the manifest has no takeoverTimeout.",
+            "Declare timings.takeoverTimeout, so that displaced owners are tested."),
+    RECOVERY_DEADLINE_EXCEEDED(
+            UNOBSERVABLE,
+            "A restarted host resumed its step later than recoveryDeadline.",
+            "Raise recoveryDeadline to the engine's longest recovery."),
+    STEP_TIMEOUT_NOT_OBSERVED(
+            UNOBSERVABLE,
+            "The manifest declares stepTimeout, but no step that was held far longer ran again.",
+            "Remove timings.stepTimeout, or declare the value that the engine is configured with."),
+    EXECUTORS_UNDERSTATED(
+            UNOBSERVABLE,
+            "A host processed two dispatches at the same time, but host.executors is 1.",
+            "Raise host.executors, so that a host's executors are raced against each other."),
     CLAIM_NOT_PROBED(
             UNOBSERVABLE,
             "Too few races were proven, because executors did not report entering the claim.",

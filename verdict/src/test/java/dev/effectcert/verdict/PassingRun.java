@@ -84,7 +84,7 @@ record PassingRun(History history) {
 
     Attempt createAttempt(int step, Sender sender, String execution) {
         String payload = step < history.plan.getStepCount() ? history.plan.getPayload(step) : "";
-        return new Attempt(step, sender, "step" + step, execution + step, execution, payload);
+        return new Attempt(step, sender, "step" + step, execution + step, execution + step, payload);
     }
 
     private void addAgent(HostGroup group) {

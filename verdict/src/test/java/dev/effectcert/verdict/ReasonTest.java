@@ -181,7 +181,14 @@ class ReasonTest {
             case RACE_NOT_DELIVERED ->
                 stallSteps(history.plan.getRaces().getFirst().step(), stepCount);
             case PAYLOAD_ALTERED ->
-                history.addEvents(SETUP_MS, 0, new Attempt(0, A, "step0", "first0", "first", "other"));
+                history.addEvents(SETUP_MS, 0, new Attempt(0, A, "step0", "first0", "first0", "other"));
+            case EXECUTION_ID_REUSED,
+                    GATE_NOT_AWAITED,
+                    COMPLETION_PREMATURE,
+                    UNDECLARED_TAKEOVER,
+                    RECOVERY_DEADLINE_EXCEEDED,
+                    STEP_TIMEOUT_NOT_OBSERVED,
+                    EXECUTORS_UNDERSTATED -> MistakeScripts.createExample(reason);
             case CLAIM_NOT_PROBED -> history.removeEvents(ClaimEntered.class, entry -> entry.step() < stepCount);
             case NO_OVERLAP ->
                 history.removeEvents(ClaimEntered.class, entry -> entry.step() < stepCount && entry.dispatch() > 0);

@@ -89,8 +89,8 @@ final class StepScript {
     }
 
     StepScript holdAtGate(Sender sender, String execution, long startMs, long endMs) {
-        return addEvent(startMs, new GateEntered(step, sender, execution))
-                .addEvent(endMs, new GateOpened(step, sender, execution));
+        return addEvent(startMs, new GateEntered(step, sender, execution + step))
+                .addEvent(endMs, new GateOpened(step, sender, execution + step));
     }
 
     /** Dispatches are numbered from 1. */

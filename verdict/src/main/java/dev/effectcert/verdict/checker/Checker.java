@@ -16,5 +16,5 @@ interface Checker {
     default void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {}
 
     /** Runs after the last step. */
-    void checkRun(Consumer<Finding> findings);
+    default void checkRun(Consumer<Finding> findings) {}
 }

@@ -43,8 +43,15 @@ public final class ResultTable {
     private static final Set<Reason> OMISSIONS = Set.of(Reason.PLAN_INCOMPLETE, Reason.QUIET_NOT_OBSERVED);
 
     /** The blocking reasons that no stall of the harness can cause. */
-    private static final Set<Reason> INDEPENDENT_OF_STALLS =
-            Set.of(Reason.LIMIT_EXCEEDED, Reason.INVALID_REQUEST, Reason.PAYLOAD_ALTERED);
+    private static final Set<Reason> INDEPENDENT_OF_STALLS = Set.of(
+            Reason.LIMIT_EXCEEDED,
+            Reason.INVALID_REQUEST,
+            Reason.PAYLOAD_ALTERED,
+            Reason.EXECUTION_ID_REUSED,
+            Reason.GATE_NOT_AWAITED,
+            Reason.COMPLETION_PREMATURE,
+            Reason.UNDECLARED_TAKEOVER,
+            Reason.EXECUTORS_UNDERSTATED);
 
     private final Map<Requirement, FindingCollector> rows = new EnumMap<>(Requirement.class);
     private final Set<Requirement> finishedRows = EnumSet.noneOf(Requirement.class);

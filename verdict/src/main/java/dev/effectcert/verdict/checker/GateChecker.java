@@ -1,0 +1,97 @@
+package dev.effectcert.verdict.checker;
+
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.text.Messages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Finds an adapter whose effect or status passes a closed gate. The scenarios would then interrupt no step. */
+record GateChecker(RunHistory history) implements Checker {
+    @Override
+    public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
+        List<Recorded<GateEntered>> entries = step.listEvents(GateEntered.class);
+        if (!entries.isEmpty()) {
+            findEarlyEffect(step)
+                    .or(() -> findEffectWithoutEntry(step, entries))
+                    .or(() -> findEarlyCompletion(step, entries))
+                    .ifPresent(findings);
+        }
+    }
+
+    private Optional<Finding> findEarlyEffect(StepRecords step) {
+        for (Recorded<GateOpened> opening : step.listEvents(GateOpened.class)) {
+            String id = opening.event().executionId();
+            // Another run of the body may have sent under a reused id, which has its own reason.
+            boolean hasOneEntry = step.listEvents(GateEntered.class).stream()
+                            .filter(entry -> entry.event().executionId().equals(id))
+                            .count()
+                    == 1;
+            for (Recorded<Attempt> attempt : step.getAttempts()) {
+                if (attempt.event().executionId().equals(id)
+                        && (hasOneEntry
+                                || attempt.event()
+                                        .sender()
+                                        .equals(opening.event().sender()))
+                        && history.clocks().isBefore(attempt, opening)) {
+                    return Optional.of(Finding.createForStep(
+                            Reason.GATE_NOT_AWAITED,
+                            step.getStep(),
+                            "was sent while the gate entry of its execution was unanswered",
+                            List.of(attempt.id(), opening.id())));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The ids of gate entries say nothing about effects that have other ids. */
+    private static Optional<Finding> findEffectWithoutEntry(StepRecords step, List<Recorded<GateEntered>> entries) {
+        Recorded<GateEntered> entry = entries.getFirst();
+        boolean isAmbiguous = entries.size() > 1 || step.findEvent(Attempt.class, attempt -> !attempt.sender().equals(entry.event().sender()) || attempt.executionId().equals(entry.event().executionId())).isPresent();
+        return step.getAttempts().stream().findFirst().filter(_ -> !isAmbiguous)
+                .map(attempt -> Finding.createForStep(
+                        Reason.GATE_NOT_AWAITED,
+                        step.getStep(),
+                        "entered its gate with the executionId %s, but was sent with %s"
+                                .formatted(
+                                        Messages.quoteId(entry.event().executionId()),
+                                        Messages.quoteId(attempt.event().executionId())),
+                        List.of(entry.id(), attempt.id())));
+    }
+
+    /** An outbox may send after the completion, but no body can have finished before it passed the gate. */
+    private Optional<Finding> findEarlyCompletion(StepRecords step, List<Recorded<GateEntered>> entries) {
+        List<Recorded<GateOpened>> openings = step.listEvents(GateOpened.class);
+        List<Recorded<?>> passages = new ArrayList<>(step.getAttempts());
+        passages.addAll(openings);
+        List<Recorded<GateEntered>> unheldEntries = new ArrayList<>(entries);
+        for (Recorded<GateOpened> opening : openings) {
+            unheldEntries.stream()
+                    .filter(entry ->
+                            entry.event().executionId().equals(opening.event().executionId()))
+                    .findFirst()
+                    .ifPresent(unheldEntries::remove);
+        }
+        passages.addAll(unheldEntries);
+        return history.findCompletionOfStep(step.getStep())
+                .filter(completion -> !completion.event().abandonedSteps().contains(step.getStep())
+                        && passages.stream()
+                                .allMatch(passage -> history.clocks().isBefore(completion, passage)))
+                .map(completion -> Finding.createForStep(
+                        Reason.COMPLETION_PREMATURE,
+                        step.getStep(),
+                        "had not passed its gate when its workflow was reported complete",
+                        List.of(completion.id(), passages.getFirst().id())));
+    }
+}

@@ -1,0 +1,26 @@
+package dev.effectcert.verdict.checker;
+
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.TimeRange;
+
+/** Tells whether the harness may have kept a host from behaving as its manifest declares. */
+final class HostActivity {
+    private HostActivity() {}
+
+    /**
+     * Returns whether a fault or a stall may have touched {@code host} after {@code start} and before {@code end}.
+     *
+     * @param start a record of the agent of {@code host}
+     */
+    static boolean isDisturbed(RunHistory history, int host, Recorded<?> start, Recorded<?> end) {
+        int agent = start.getAgent();
+        TimeRange period = new TimeRange(
+                start.timeNs() + 1, history.clocks().convertTime(end, agent).maxNs());
+        return history.disturbances()
+                .streamForHost(host, agent)
+                .anyMatch(disturbance -> history.clocks()
+                        .convertRange(disturbance.period(), disturbance.agent(), agent)
+                        .overlapsRange(period));
+    }
+}

@@ -1,0 +1,78 @@
+package dev.effectcert.verdict.checker;
+
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
+import dev.effectcert.plan.Scenario;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.text.Messages;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Finds a declared {@code stepTimeout} that never expires, which would excuse the repeats of other defects. */
+final class StepTimeoutChecker implements Checker {
+    private final RunHistory history;
+    private final Manifest manifest;
+    private final Set<Integer> slowSteps;
+    private final List<Finding> unexpiredSteps = new ArrayList<>();
+    private boolean hasExpiry;
+
+    StepTimeoutChecker(RunHistory history) {
+        this.history = history;
+        manifest = history.run().manifest();
+        slowSteps = history.plan().getScenariosAndSpares().stream()
+                .filter(scenario -> scenario.kind() == Scenario.Kind.SLOW_STEP)
+                .map(Scenario::step)
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
+        Duration stepTimeout = manifest.timings().stepTimeout();
+        // Under exactly-once an expiry excuses nothing.
+        if (stepTimeout == null
+                || manifest.guarantee() == Guarantee.EXACTLY_ONCE
+                || !slowSteps.contains(step.getStep())) {
+            return;
+        }
+        List<Recorded<GateEntered>> entries = step.listEvents(GateEntered.class);
+        List<Recorded<GateOpened>> openings = step.listEvents(GateOpened.class);
+        if (entries.isEmpty() || openings.isEmpty()) {
+            return;
+        }
+        boolean isAbandoned = history.findCompletionOfStep(step.getStep())
+                .filter(completion -> completion.event().abandonedSteps().contains(step.getStep()))
+                .isPresent();
+        hasExpiry |= entries.size() > 1 || isAbandoned;
+        long heldNs = history.clocks()
+                .measureElapsed(entries.getFirst(), openings.getFirst())
+                .minNs();
+        // The engine may delay the next run after the expiry, but not beyond recoveryDeadline.
+        if (heldNs >= 2 * stepTimeout.toNanos()
+                && heldNs >= manifest.timings().recoveryDeadline().toNanos()) {
+            unexpiredSteps.add(Finding.createForStep(
+                    Reason.STEP_TIMEOUT_NOT_OBSERVED,
+                    step.getStep(),
+                    "was held at its gate for %s, and did not run again although stepTimeout is %s"
+                            .formatted(Messages.formatDuration(heldNs), Messages.formatDuration(stepTimeout.toNanos())),
+                    List.of(entries.getFirst().id(), openings.getFirst().id())));
+        }
+    }
+
+    @Override
+    public void checkRun(Consumer<Finding> findings) {
+        if (!hasExpiry) {
+            unexpiredSteps.forEach(findings);
+        }
+    }
+}

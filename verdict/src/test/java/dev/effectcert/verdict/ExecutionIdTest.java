@@ -1,0 +1,89 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.History.RESTARTED_A;
+import static dev.effectcert.verdict.MistakeScripts.enterGate;
+import static dev.effectcert.verdict.MistakeScripts.runBody;
+import static dev.effectcert.verdict.Reason.EXECUTION_ID_REUSED;
+import static dev.effectcert.verdict.Requirement.STABLE_IDENTITY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.plan.Fault;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class ExecutionIdTest {
+    private final StepScript script = MistakeScripts.scriptLoadStep();
+
+    @Test
+    void shouldBlockAnIdInTheGateEntriesOfTwoIncarnations() {
+        runBody(script.holdAtGate(A, "first", 10, 20), RESTARTED_A, "first", 3000)
+                .assertReasons(STABLE_IDENTITY, EXECUTION_ID_REUSED);
+    }
+
+    @Test
+    void shouldBlockTwoEntriesOfOneHostAtAnOpenGate() {
+        runBody(enterGate(script, A, "first", 10), A, "first", 11).assertReasons(STABLE_IDENTITY, EXECUTION_ID_REUSED);
+    }
+
+    @Test
+    void shouldBlockAnEntryAfterTheEffectOfItsId() {
+        runBody(script.holdAtGate(A, "first", 10, 20).sendEffect(A, "first", 30), A, "first", 40)
+                .assertReasons(STABLE_IDENTITY, EXECUTION_ID_REUSED);
+    }
+
+    @Test
+    void shouldAcceptARetryOfAHeldGateEntry() {
+        runBody(script.holdAtGate(A, "first", 10, 20), A, "first", 30).assertReasons(STABLE_IDENTITY);
+    }
+
+    @Test
+    void shouldAcceptARetryOfAGateEntryAfterAFault() {
+        runBody(enterGate(script, A, "first", 10).injectFault(Fault.Kind.PAUSE, A, 11, 500), A, "first", 600)
+                .assertReasons(STABLE_IDENTITY);
+    }
+
+    @Test
+    void shouldPassASuccessorThatResendsTheStoredIds() {
+        runBody(script, A, "first", 10).sendEffect(B, "first", 3000);
+
+        assertThat(script.history.judgeReasons()).isEmpty();
+    }
+
+    @Test
+    void shouldBlockAnIdThatIsACounterAClaimOrTheLogicalId() {
+        Map<Requirement, Reason> expected = Map.of(STABLE_IDENTITY, EXECUTION_ID_REUSED);
+        assertThat(judgeWithIds(_ -> "1")).isEqualTo(expected);
+        assertThat(judgeWithIds(attempt -> "claim-"
+                        + script.history.plan.getWorkflowOfStep(attempt.step()).index()))
+                .isEqualTo(expected);
+        assertThat(judgeWithIds(Attempt::logicalId)).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldStillFailAProvenRepeat() {
+        runBody(runBody(runBody(script, A, "first", 10), B, "first", 20), B, "second", 30);
+
+        assertThat(script.history.judgeReasons()).containsEntry(STABLE_IDENTITY, EXECUTION_ID_REUSED);
+        assertThat(script.history.judgeRun().outcome()).isEqualTo(Outcome.FAIL);
+    }
+
+    private static Map<Requirement, Reason> judgeWithIds(Function<Attempt, String> executionId) {
+        return History.create()
+                .replaceEvents(
+                        Attempt.class,
+                        attempt -> attempt.sender().isEngineHost()
+                                ? new Attempt(
+                                        attempt.step(),
+                                        attempt.sender(),
+                                        attempt.logicalId(),
+                                        attempt.deliveryId(),
+                                        executionId.apply(attempt),
+                                        attempt.payload())
+                                : attempt)
+                .judgeReasons();
+    }
+}

@@ -1,0 +1,114 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.History.RESTARTED_A;
+
+import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
+import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Scenario;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.HostSpec;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Timings;
+import java.time.Duration;
+import java.util.List;
+
+/** Histories of engines whose manifest or adapter has a mistake. */
+final class MistakeScripts {
+    private MistakeScripts() {}
+
+    static History createExample(Reason reason) {
+        return (switch (reason) {
+                    case EXECUTION_ID_REUSED -> runBody(runBody(scriptLoadStep(), A, "first", 10), B, "first", 20);
+                    case GATE_NOT_AWAITED ->
+                        scriptLoadStep().holdAtGate(A, "first", 10, 30).sendEffect(A, "first", 20);
+                    case COMPLETION_PREMATURE ->
+                        scriptLoadStep()
+                                .holdAtGate(A, "first", 10, 30)
+                                .completeWorkflow(20)
+                                .sendEffect(A, "first", 40);
+                    case UNDECLARED_TAKEOVER -> recoverCrashedStep(B, 3000);
+                    case RECOVERY_DEADLINE_EXCEEDED -> recoverCrashedStep(RESTARTED_A, 17_000);
+                    case STEP_TIMEOUT_NOT_OBSERVED -> holdSlowStep(10_100).sendEffect(A, "first", 10_200);
+                    case EXECUTORS_UNDERSTATED -> parkExecutors(1, List.of(1, 2));
+                    default -> throw new IllegalArgumentException(reason + " is no mistake of a manifest or adapter");
+                })
+                .history;
+    }
+
+    static StepScript scriptLoadStep() {
+        return History.create().scriptLoadStep();
+    }
+
+    static StepScript enterGate(StepScript script, Sender sender, String execution, long timeMs) {
+        return script.addEvent(timeMs, new GateEntered(script.step, sender, execution + script.step));
+    }
+
+    /** Passes an open gate at {@code timeMs}, and sends 1 ms later. */
+    static StepScript runBody(StepScript script, Sender sender, String execution, long timeMs) {
+        return enterGate(script, sender, execution, timeMs).sendEffect(sender, execution, timeMs + 1);
+    }
+
+    /** Without {@code takeoverTimeout}, A is under a fault of {@code kind} at its gate from 20 ms until 6 s. */
+    static StepScript interruptOwner(Guarantee guarantee, Fault.Kind kind) {
+        History history = History.create(Runs.createManifest(guarantee, null));
+        Fault fault = history.plan.getScenarios().reversed().stream()
+                .filter(scenario -> scenario.kind() == Scenario.Kind.FAULT && scenario.group() == 0)
+                .map(Scenario::fault)
+                .filter(planned -> planned.kind() == kind && planned.anchor() == Fault.Anchor.AFTER_CLAIM)
+                .findFirst()
+                .orElseThrow();
+        StepScript script = new StepScript(history, fault.step())
+                .holdAtGate(A, "first", 10, kind == Fault.Kind.STOP ? 4000 : 30)
+                .injectFault(fault::equals, List.of(A), 20, 6000);
+        return kind == Fault.Kind.PAUSE ? script : script.addEvent(5000, new HostStarting(RESTARTED_A));
+    }
+
+    /** The step is dispatched to the host of {@code successor} just after the restart of A. */
+    static StepScript recoverCrashedStep(Sender successor, long timeMs) {
+        StepScript script = interruptOwner(Guarantee.EXACTLY_ONCE, Fault.Kind.CRASH);
+        script.addEvent(6100, new Dispatched(script.step, 1, successor.host(), -1));
+        return runBody(script, successor, "second", timeMs);
+    }
+
+    /** Declares a {@code stepTimeout} of 3 s. */
+    static StepScript holdSlowStep(long endMs) {
+        return createHistory(Duration.ofSeconds(3), 4)
+                .scriptScenario(Scenario.Kind.SLOW_STEP)
+                .holdAtGate(A, "first", 10, endMs);
+    }
+
+    /** A enters two claims, and the barrier releases {@code parkedDispatches}. */
+    static StepScript parkExecutors(int executors, List<Integer> parkedDispatches) {
+        StepScript script = createHistory(null, executors).scriptLoadStep();
+        return script.claimStep(A, true, 10, 30)
+                .claimStep(A, false, 11, 30)
+                .addEvent(20, new BarrierReleased(script.step, -1, parkedDispatches, false))
+                .sendEffect(A, "first", 40);
+    }
+
+    private static History createHistory(Duration stepTimeout, int executors) {
+        Manifest base = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT);
+        Timings timings = base.timings();
+        HostSpec host = base.host();
+        return History.create(new Manifest(
+                base.name(),
+                base.version(),
+                base.guarantee(),
+                base.files(),
+                base.capabilities(),
+                new Timings(
+                        timings.takeoverTimeout(),
+                        timings.recoveryDeadline(),
+                        timings.ackTimeout(),
+                        timings.redeliveryHorizon(),
+                        stepTimeout),
+                new HostSpec(host.command(), host.environment(), executors, host.startTimeout()),
+                base.services()));
+    }
+}
