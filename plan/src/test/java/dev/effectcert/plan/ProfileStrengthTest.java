@@ -6,11 +6,16 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.protocol.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ProfileStrengthTest {
@@ -27,12 +32,35 @@ class ProfileStrengthTest {
     @ParameterizedTest
     @MethodSource("listSettings")
     void shouldAcceptOnlyStricterChange(String setting) {
-        boolean isFixed = setting.matches("/timingBounds/.*|.*/\\d+");
-        boolean isStricterWhenLower = setting.matches("/windows/(redeliverySlack|canaryLapse|drainDeadline)");
-        // Giving up on workflows sooner or later does not change what a pass requires.
-        boolean isFree = setting.equals("/windows/progressTimeout");
-        assertThat(isAtLeastBaseline(setting, 1)).isEqualTo(!isFixed && !isStricterWhenLower);
-        assertThat(isAtLeastBaseline(setting, -1)).isEqualTo(isFree || isStricterWhenLower);
+        boolean isStricterWhenHigher = setting.matches(
+                "/steps|/load/offeredRate|.*/minimum(Proven.*|Hits)|/windows/(quietFloor|barrierTimeout|progressTimeout)");
+        boolean isStricterWhenLower = setting.matches("/windows/(redeliverySlack|drainDeadline)");
+        assertThat(isAtLeastBaseline(setting, 1)).isEqualTo(isStricterWhenHigher);
+        assertThat(isAtLeastBaseline(setting, -1)).isEqualTo(isStricterWhenLower);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | workflows: 1900000
+            true  | workflows: 100000, steps: 4000000
+            false | workflows: 100000, steps: 4000000, hosts: 400, load: {offeredRate: 160000}
+            false | workflows: 100000, steps: 4000000, hosts: 400, faults: {loadCrashes: 40, loadPauses: 40, loadPartitions: 40}
+            true  | workflows: 100000, steps: 4000000, hosts: 400, faults: {loadCrashes: 40, loadPauses: 40, loadPartitions: 40}, load: {offeredRate: 160000}
+            false | workflows: 100000, steps: 4000000, faults: {loadCrashes: 40000}
+            false | workflows: 100000, steps: 4000000, races: {lockstep: 2200, minimumProven: 2000}
+            false | workflows: 100000, steps: 4000000, races: {lockstep: 2200, minimumProvenWidest: 200}
+            true  | workflows: 100000, steps: 4000000, races: {lockstep: 2200, minimumProven: 2000, minimumProvenWidest: 200}
+            false | workflows: 100000, steps: 4000000, faults: {stagedRounds: 24}
+            true  | workflows: 100000, steps: 4000000, faults: {stagedRounds: 24, minimumHits: 40}
+            false | faults: {stagedRounds: 1000, minimumHits: 2000}
+            false | races: {staggered: 45000}
+            """)
+    void shouldAcceptALargerRunOnlyInProportion(boolean expected, String settings, @TempDir Path directory)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve("profile.yaml"), "{" + settings + "}");
+
+        assertThat(ProfileStrength.isAtLeast(Profiles.load(file.toString()), BASELINE))
+                .isEqualTo(expected);
     }
 
     static Stream<String> listSettings() {
