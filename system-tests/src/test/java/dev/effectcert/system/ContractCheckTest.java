@@ -20,7 +20,7 @@ class ContractCheckTest {
     @Test
     void shouldAcceptTheReferenceEngine() throws Exception {
         assertThat(runCommand(directory, "check reference", 0).readStdout())
-                .contains("ok       parallel-branches", "ok       service-restart")
+                .contains("ok       parallel-branches", "ok       execution-id", "ok       service-restart")
                 .doesNotContain("FAILED", "skipped");
     }
 

@@ -8,18 +8,19 @@ import dev.effectcert.protocol.ClaimEntry;
 import dev.effectcert.protocol.ClaimResult;
 import dev.effectcert.witness.gateway.GatewayHooks;
 import dev.effectcert.witness.gateway.PendingResponse;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Holds every gate until it is opened, withholds selected acks, and passes claims to the races. Thread-safe. */
 final class CheckHooks implements GatewayHooks {
     private final Map<Integer, CompletableFuture<Boolean>> gateOpenings = new ConcurrentHashMap<>();
-    private final Map<Integer, GateEntered> gateEntries = new ConcurrentHashMap<>();
+    private final Map<Integer, List<GateEntered>> gateEntries = new ConcurrentHashMap<>();
     private final Set<Integer> stepsWithoutAck = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Races races;
 
@@ -32,8 +33,8 @@ final class CheckHooks implements GatewayHooks {
         stepsWithoutAck.add(step);
     }
 
-    Optional<GateEntered> findGateEntry(int step) {
-        return Optional.ofNullable(gateEntries.get(step));
+    List<GateEntered> listGateEntries(int step) {
+        return List.copyOf(gateEntries.getOrDefault(step, List.of()));
     }
 
     void openGate(int step) {
@@ -61,7 +62,9 @@ final class CheckHooks implements GatewayHooks {
 
     @Override
     public void onGateEntry(Sender sender, int step, String executionId, PendingResponse response) {
-        gateEntries.putIfAbsent(step, new GateEntered(step, sender, executionId));
+        gateEntries
+                .computeIfAbsent(step, _ -> new CopyOnWriteArrayList<>())
+                .add(new GateEntered(step, sender, executionId));
         var _ = getGateOpening(step).thenRun(response::sendResponse);
     }
 

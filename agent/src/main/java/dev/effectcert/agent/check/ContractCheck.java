@@ -75,6 +75,7 @@ public final class ContractCheck {
             runPart("parallel-branches", "gate", steps::checkParallelBranches);
         }
         runPart("host-restart", "status", () -> workflows.checkRestart(deployment::restartHosts));
+        runPart("execution-id", "gate", () -> steps.checkExecutionId(deployment::restartHosts));
         runPart("service-restart", "host-restart", () -> workflows.checkRestart(deployment::restartServices));
         return !hasFailed;
     }

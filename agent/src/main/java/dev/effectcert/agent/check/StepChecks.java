@@ -44,7 +44,7 @@ record StepChecks(Plan plan, CheckDriver driver, CheckHooks hooks) {
                 "Make the body of a gated step post to /v1/gate-entries, and wait for the response before the effect.";
         try {
             driver.waitUntil(
-                    () -> hooks.findGateEntry(step).isPresent()
+                    () -> !hooks.listGateEntries(step).isEmpty()
                             || !driver.listAttempts(step).isEmpty(),
                     "A gated step did not enter its gate",
                     advice);
@@ -63,13 +63,41 @@ record StepChecks(Plan plan, CheckDriver driver, CheckHooks hooks) {
             hooks.openGate(step);
         }
         driver.awaitEffects(workflow);
-        GateEntered entry = hooks.findGateEntry(step).orElseThrow();
+        GateEntered entry = hooks.listGateEntries(step).getFirst();
         requireCondition(
                 driver.listAttempts(step).stream()
                         .anyMatch(attempt -> attempt.executionId().equals(entry.executionId())),
                 "The effect does not have the executionId \"%s\" of its gate entry. Use one executionId for both."
                         .formatted(entry.executionId()));
         driver.awaitCompletion(0, workflow);
+    }
+
+    /** Makes a body run twice, by crashing the hosts while it waits at its gate. */
+    void checkExecutionId(Runnable restartHosts) {
+        TestWorkflow workflow = driver.createSequence(0, false);
+        int step = workflow.firstStep();
+        driver.startWorkflow(0, workflow);
+        try {
+            driver.waitUntil(
+                    () -> !hooks.listGateEntries(step).isEmpty(),
+                    "A gated step did not enter its gate",
+                    "Make the body of every gated step post to /v1/gate-entries.");
+            restartHosts.run();
+        } finally {
+            hooks.openGate(step);
+        }
+        driver.waitUntil(
+                () -> driver.isCompleted(0, workflow),
+                "After SIGKILL and a restart, a workflow whose step was at its gate did not complete",
+                "Resume or abandon an interrupted step within recoveryDeadline.");
+        List<GateEntered> entries = hooks.listGateEntries(step);
+        GateEntered first = entries.getFirst();
+        requireCondition(
+                entries.stream()
+                        .noneMatch(entry -> entry.executionId().equals(first.executionId())
+                                && !entry.sender().equals(first.sender())),
+                "After a crash, the body ran again with the same executionId \"%s\", so a run would be blocked as execution-id-reused. Generate a random one each time a step's body runs."
+                        .formatted(first.executionId()));
     }
 
     void checkParallelBranches() {
@@ -79,7 +107,7 @@ record StepChecks(Plan plan, CheckDriver driver, CheckHooks hooks) {
         driver.startWorkflow(0, workflow);
         try {
             driver.waitUntil(
-                    () -> hooks.findGateEntry(gatedStep).isPresent()
+                    () -> !hooks.listGateEntries(gatedStep).isEmpty()
                             && !driver.listAttempts(gatedStep + 1).isEmpty(),
                     "While step 1 was at its gate, its sibling delivered no effect",
                     "Run steps concurrently once their dependencies are complete, or remove the parallel-branches capability.");

@@ -12,9 +12,7 @@ import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Finds an adapter whose effect or status passes a closed gate. The scenarios would then interrupt no step. */
 record GateChecker(RunHistory history) implements Checker {
@@ -58,8 +56,17 @@ record GateChecker(RunHistory history) implements Checker {
     /** The ids of gate entries say nothing about effects that have other ids. */
     private static Optional<Finding> findEffectWithoutEntry(StepRecords step, List<Recorded<GateEntered>> entries) {
         Recorded<GateEntered> entry = entries.getFirst();
-        boolean isAmbiguous = entries.size() > 1 || step.findEvent(Attempt.class, attempt -> !attempt.sender().equals(entry.event().sender()) || attempt.executionId().equals(entry.event().executionId())).isPresent();
-        return step.getAttempts().stream().findFirst().filter(_ -> !isAmbiguous)
+        boolean isAmbiguous = entries.size() > 1
+                || step.findEvent(
+                                Attempt.class,
+                                attempt ->
+                                        !attempt.sender().equals(entry.event().sender())
+                                                || attempt.executionId()
+                                                        .equals(entry.event().executionId()))
+                        .isPresent();
+        return step.getAttempts().stream()
+                .findFirst()
+                .filter(_ -> !isAmbiguous)
                 .map(attempt -> Finding.createForStep(
                         Reason.GATE_NOT_AWAITED,
                         step.getStep(),
