@@ -38,7 +38,7 @@ public final class Incarnation {
         }
     }
 
-    /** Sends SIGTERM. The future completes once the exit is recorded, with whether the signal found the process alive. */
+    /** Sends SIGTERM. The future completes once the whole group's exit is recorded, with whether the signal found the process alive. */
     public CompletableFuture<Boolean> terminateProcess() {
         boolean wasAlive = requestExit();
         process.terminate();

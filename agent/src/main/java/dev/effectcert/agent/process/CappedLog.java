@@ -26,8 +26,12 @@ final class CappedLog {
     /** Reads {@code output} to its end, past the limit and on a full disk too, so that the process never blocks. */
     static void copyOutput(InputStream output, ProcessSpec spec) {
         try (output) {
-            copyUpToLimit(output, spec);
-            output.transferTo(OutputStream.nullOutputStream());
+            // When the leader exits, the JDK closes the pipe under this monitor, although other members may still
+            // write.
+            synchronized (output) {
+                copyUpToLimit(output, spec);
+                output.transferTo(OutputStream.nullOutputStream());
+            }
         } catch (IOException e) {
             LOG.warn("Cannot read the output for {}: {}", spec.logFile(), e.toString());
         }

@@ -12,12 +12,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A command in its own session, with all of its descendants, including those that left the session. None of them
- * outlives the command's own process (the leader) or this JVM.
+ * outlives this JVM or, except during {@link #terminate}, the command's own process (the leader).
  *
  * <p>Thread-safe. Methods that send a signal read /proc and block, so they must not run on an event loop.
  */
@@ -37,6 +38,10 @@ public final class ProcessGroup implements AutoCloseable {
     private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     /** Once set, no signal is sent, because the pids may be reused. */
     private boolean membersExited;
+    /** Set by {@link #terminate}, and completed when no member is left. */
+    private volatile @Nullable CompletableFuture<?> termination;
+    /** The members at the start of the termination, which may lose the parents by which they were found. */
+    private List<ProcessStat> knownMembers = List.of();
 
     private ProcessGroup(Process leader, String marker) {
         this.leader = leader;
@@ -77,12 +82,13 @@ public final class ProcessGroup implements AutoCloseable {
     }
 
     public boolean isAlive() {
-        return leader.isAlive();
+        CompletableFuture<?> pending = termination;
+        return leader.isAlive() || (pending != null && !pending.isDone());
     }
 
     /**
-     * Completes with the leader's exit code (128 plus the number of a fatal signal), once the remaining members have
-     * been killed and the log is complete.
+     * Completes with the leader's exit code (128 plus the number of a fatal signal), once every member has
+     * exited and the log is complete.
      */
     public CompletableFuture<Integer> onExit() {
         return exitCode.copy();
@@ -93,7 +99,7 @@ public final class ProcessGroup implements AutoCloseable {
         return killMembers() && awaitExit(CONFIRMATION_TIMEOUT);
     }
 
-    /** Sends SIGSTOP, and returns whether the leader is alive and every thread of every member has stopped. */
+    /** Sends SIGSTOP, and returns whether the group is alive and every thread of every member has stopped. */
     public boolean pause() {
         return awaitStates(stopMembers(), ProcessStat.STOPPED_OR_EXITED_STATES) && isAlive();
     }
@@ -103,12 +109,17 @@ public final class ProcessGroup implements AutoCloseable {
         signalMembers(Signal.CONT);
     }
 
-    /** Sends SIGTERM, without waiting for the exit. */
-    public void terminate() {
-        signalMembers(Signal.TERM);
+    /** Begins a {@link Termination}, without waiting for the exit. The members may then outlive the leader. */
+    public synchronized void terminate() {
+        if (termination == null) {
+            knownMembers = findMembers();
+            Termination sequence = new Termination(this::findMembers);
+            sequence.signalNextMembers();
+            termination = CompletableFuture.runAsync(sequence::awaitExit, Thread::startVirtualThread);
+        }
     }
 
-    /** Sends SIGTERM, and SIGKILL after {@code gracePeriod}. Returns whether the exit was confirmed. */
+    /** Sends SIGTERM to every member at once, and SIGKILL after {@code gracePeriod}. Returns whether the exit was confirmed. */
     public boolean stop(Duration gracePeriod) {
         // A stopped process handles SIGTERM only once it continues.
         signalMembers(Signal.TERM, Signal.CONT);
@@ -130,7 +141,10 @@ public final class ProcessGroup implements AutoCloseable {
                 .start(() -> CappedLog.copyOutput(leader.getInputStream(), spec));
         try {
             leader.waitFor();
-            killMembers();
+            awaitTermination();
+            while (!killMembers()) {
+                LOG.warn("A member of process group {} has not exited after SIGKILL", leaderPid);
+            }
             logWriter.join(LOG_DRAIN_TIMEOUT);
             Watchdog.removeGroup(leaderPid);
         } catch (IOException | InterruptedException e) {
@@ -138,6 +152,21 @@ public final class ProcessGroup implements AutoCloseable {
         } finally {
             exitCode.complete(leader.exitValue());
         }
+    }
+
+    private void awaitTermination() {
+        CompletableFuture<?> pending;
+        // The leader can exit from SIGTERM before terminate has returned.
+        synchronized (this) {
+            pending = termination;
+        }
+        if (pending != null) {
+            pending.join();
+        }
+    }
+
+    private synchronized List<ProcessStat> findMembers() {
+        return membersExited ? List.of() : ProcessTable.findMembers(leaderPid, leaderStartTime, marker, knownMembers);
     }
 
     private synchronized boolean killMembers() {
@@ -163,7 +192,7 @@ public final class ProcessGroup implements AutoCloseable {
         boolean mayHaveForked = true;
         while (mayHaveForked) {
             mayHaveForked = false;
-            for (ProcessStat member : ProcessTable.findMembers(leaderPid, leaderStartTime, marker)) {
+            for (ProcessStat member : findMembers()) {
                 if (members.put(member.pid(), member) == null && !(leaderOwnsPid && member.groupId() == leaderPid)) {
                     Signal.STOP.sendToProcess(member.pid());
                     mayHaveForked = true;
@@ -177,7 +206,7 @@ public final class ProcessGroup implements AutoCloseable {
         if (membersExited) {
             return;
         }
-        List<ProcessStat> members = ProcessTable.findMembers(leaderPid, leaderStartTime, marker);
+        List<ProcessStat> members = findMembers();
         for (Signal signal : signals) {
             signal.sendToGroup(leaderPid);
             members.stream()

@@ -14,8 +14,9 @@ import java.util.stream.Stream;
  * The fields of one /proc/PID/stat file.
  *
  * @param startTime clock ticks since boot, which tell a process from a later one with the same {@code pid}
+ * @param caughtSignals a bit for each signal that has a handler, from signal 1
  */
-record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionId, long startTime) {
+record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionId, long startTime, long caughtSignals) {
     static final String EXITED_STATES = "ZX";
     static final String STOPPED_OR_EXITED_STATES = "Tt" + EXITED_STATES;
 
@@ -34,6 +35,21 @@ record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionI
         return pidReused || threads.stream().allMatch(thread -> states.indexOf(thread.state) >= 0);
     }
 
+    boolean hasExited() {
+        return hasAllThreadsIn(EXITED_STATES);
+    }
+
+    boolean isSameProcess(ProcessStat other) {
+        return pid == other.pid && startTime == other.startTime;
+    }
+
+    /** Returns the file name in the first argument, which for a script is that of its interpreter. */
+    String readProgramName() {
+        String program =
+                readFile(Path.of("/proc/" + pid + "/cmdline")).orElse("").split("\0", 2)[0];
+        return program.substring(program.lastIndexOf('/') + 1);
+    }
+
     boolean hasInEnvironment(String text) {
         return readFile(Path.of("/proc/" + pid + "/environ")).orElse("").contains(text);
     }
@@ -49,14 +65,15 @@ record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionI
 
     private static ProcessStat parseLine(String line) {
         // The command name may contain spaces and parentheses.
-        String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 21);
+        String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 33);
         return new ProcessStat(
                 Integer.parseInt(line.substring(0, line.indexOf(' '))),
                 fields[0].charAt(0),
                 Integer.parseInt(fields[1]),
                 Integer.parseInt(fields[2]),
                 Integer.parseInt(fields[3]),
-                Long.parseLong(fields[19]));
+                Long.parseLong(fields[19]),
+                Long.parseUnsignedLong(fields[31]));
     }
 
     private static Optional<String> readFile(Path file) {

@@ -27,11 +27,12 @@ public final class ProcessTable {
     }
 
     /**
-     * Returns the leader, the orphans whose environment contains {@code marker}, and, transitively, their children and
+     * Returns the leader, {@code knownMembers}, the orphans whose environment contains {@code marker}, and, transitively, their children and
      * the processes in their sessions. The marker alone would miss programs that overwrite their environment, as
      * PostgreSQL does. A process that has {@code leaderPid} but not {@code leaderStartTime} is unrelated.
      */
-    static List<ProcessStat> findMembers(int leaderPid, long leaderStartTime, String marker) {
+    static List<ProcessStat> findMembers(
+            int leaderPid, long leaderStartTime, String marker, List<ProcessStat> knownMembers) {
         List<ProcessStat> processes = scanProcesses(System.nanoTime());
         Set<Integer> pids = new HashSet<>();
         // The kernel reuses the pid of an exited leader only once its session is empty.
@@ -40,7 +41,8 @@ public final class ProcessTable {
             pids.add(leaderPid);
         }
         for (ProcessStat process : processes) {
-            if (ADOPTER_PIDS.contains(process.parentPid()) && process.hasInEnvironment(marker)) {
+            if (knownMembers.stream().anyMatch(process::isSameProcess)
+                    || (ADOPTER_PIDS.contains(process.parentPid()) && process.hasInEnvironment(marker))) {
                 pids.add(process.pid());
             }
         }

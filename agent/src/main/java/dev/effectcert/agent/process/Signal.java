@@ -23,6 +23,10 @@ enum Signal {
         this.number = number;
     }
 
+    boolean isCaughtBy(ProcessStat process) {
+        return (process.caughtSignals() & 1L << (number - 1)) != 0;
+    }
+
     void sendToProcess(int pid) {
         callKill(pid);
     }

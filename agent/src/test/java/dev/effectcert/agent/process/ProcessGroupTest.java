@@ -104,10 +104,10 @@ class ProcessGroupTest {
             List<Integer> pids = awaitPids(directory);
             ProcessStat leader = ProcessStat.findProcess((int) group.getPid()).orElseThrow();
 
-            assertThat(ProcessTable.findMembers(leader.pid(), leader.startTime(), "absent-marker"))
+            assertThat(ProcessTable.findMembers(leader.pid(), leader.startTime(), "absent-marker", List.of()))
                     .extracting(ProcessStat::pid)
                     .contains(pids.getFirst());
-            assertThat(ProcessTable.findMembers(leader.pid(), leader.startTime() - 1, "absent-marker"))
+            assertThat(ProcessTable.findMembers(leader.pid(), leader.startTime() - 1, "absent-marker", List.of()))
                     .isEmpty();
         }
     }

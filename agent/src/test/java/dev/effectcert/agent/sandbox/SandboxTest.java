@@ -94,6 +94,18 @@ class SandboxTest {
     }
 
     @Test
+    void shouldLetAProcessBehindAWrapperDrain() throws Exception {
+        openSandbox("{}");
+        ProcessGroup group = startScript("""
+                perl -e '$| = 1; $SIG{TERM} = sub { sleep 1; print "drained\\n"; exit }; print "ready\\n"; sleep 300'; :
+                """);
+        awaitOutput("ready\n");
+        group.terminate();
+        group.onExit().get();
+        assertThat(root.resolve("output")).content().isEqualTo("ready\ndrained\n");
+    }
+
+    @Test
     void shouldPauseResumeAndKillADaemonizedProcess() throws Exception {
         openSandbox("{}");
         ProcessGroup group = startScript("(setsid sleep 300 & echo $! >/tmp/pid); echo ready; sleep 300");
