@@ -36,6 +36,7 @@
       <tr><td>Canaries found</td><td class="number">${coverage.controls().canariesFound()} of ${coverage.controls().canariesPlanted()}</td></tr>
       <tr><td>Retries absorbed</td><td class="number">${Formats.formatCount(coverage.retriesAbsorbed())}</td></tr>
       <tr><td>Explained repeats</td><td class="number">${Formats.formatCount(coverage.explainedRepeatCount())}</td></tr>
+      <tr><td>Of those, avoidable</td><td class="number">${Formats.formatCount(coverage.avoidableRepeatCount())}</td></tr>
     </table>
   </div>
   <details>

@@ -60,7 +60,15 @@ public final class UnjudgedVerdict {
                 requirements,
                 new Verdict.Counts(run.profile().hosts(), run.profile().workflows(), plan.getStepCount(), 0, 0, 0, 0),
                 new Coverage(
-                        new TreeMap<>(), List.of(), List.of(), new Coverage.Controls(0, 0, 0, 0), 0, 0, List.of(), 0),
+                        new TreeMap<>(),
+                        List.of(),
+                        List.of(),
+                        new Coverage.Controls(0, 0, 0, 0),
+                        0,
+                        0,
+                        0,
+                        List.of(),
+                        0),
                 new Verdict.RunTimings(0, 0, 0));
     }
 }

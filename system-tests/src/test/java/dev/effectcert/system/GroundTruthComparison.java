@@ -88,7 +88,8 @@ final class GroundTruthComparison {
                         Reason.REPEATED_EFFECT,
                         Reason.UNJUSTIFIED_REPEAT,
                         Reason.UNDETERMINED_REPEAT,
-                        Reason.EXPLAINED_REPEAT))
+                        Reason.EXPLAINED_REPEAT,
+                        Reason.AVOIDABLE_REPEAT))
                 .as("repeated steps")
                 .isEqualTo(expected);
     }

@@ -12,7 +12,8 @@ import java.util.SortedMap;
  * @param faults one row for each kind of fault
  * @param retriesAbsorbed engine attempts that repeated an earlier attempt's delivery id and execution id
  * @param explainedRepeatCount the number of steps whose repeats were all explained
- * @param explainedRepeats the first 100 of those steps; a {@link FindingListener} receives them all
+ * @param avoidableRepeatCount how many of those steps ran again although their executor had kept its lease
+ * @param explainedRepeats the first 100 explained steps; a {@link FindingListener} receives them all
  * @param loadEffectsPerSecond the load's delivered steps, divided by the time from its start to its last completion
  */
 public record Coverage(
@@ -22,6 +23,7 @@ public record Coverage(
         Controls controls,
         long retriesAbsorbed,
         long explainedRepeatCount,
+        long avoidableRepeatCount,
         List<Finding> explainedRepeats,
         long loadEffectsPerSecond) {
 

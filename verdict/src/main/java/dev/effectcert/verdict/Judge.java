@@ -60,7 +60,7 @@ public final class Judge {
                 Verdict.RULES_VERSION,
                 outcome,
                 manifest.guarantee(),
-                Summary.summarizeResults(outcome, manifest.guarantee(), rows, counts, coverage.explainedRepeatCount()),
+                Summary.summarizeResults(outcome, manifest, rows, counts, coverage),
                 plan.isCertifying(),
                 run.runId(),
                 new Verdict.Engine(manifest.name(), manifest.version()),

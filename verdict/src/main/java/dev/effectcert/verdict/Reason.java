@@ -18,8 +18,8 @@ public enum Reason {
                     + " instead of running the step again."),
     UNJUSTIFIED_REPEAT(
             UNMET,
-            "A step ran again although it was complete, or although no failure or expired lease permitted that.",
-            "Make the claim atomic, and never claim a step that is complete or has a live owner."),
+            "A step ran again although it was settled, or although no execution of it had been lost.",
+            "Make claims and recovery atomic, renew the lease until the step is recorded, and never claim a complete step. If the engine runs a slow step again by design, declare timings.stepTimeout."),
     UNSTABLE_LOGICAL_ID(
             UNMET, "A step had more than one logicalId.", "Derive logicalId from the workflow and the step alone."),
     SHARED_LOGICAL_ID(
@@ -158,7 +158,7 @@ public enum Reason {
             "Bound the engine's retries, and keep its hosts running and healthy."),
     UNDETERMINED_REPEAT(
             UNOBSERVABLE,
-            "A step ran again, and the evidence shows neither a cause nor that there was none.",
+            "A step ran again, and the evidence shows neither a lost execution nor that there was none.",
             "Look in the engine's logs for an expired lease. If its renewals were only late, lengthen it and takeoverTimeout."),
     WORKFLOW_UNFINISHED(
             UNOBSERVABLE,
@@ -191,7 +191,9 @@ public enum Reason {
 
     SATISFIED(MET, "The requirement holds.", ""),
     /** The reason of a finding only: its requirement is {@link #SATISFIED}. */
-    EXPLAINED_REPEAT(MET, "A step ran again under the same logicalId after a recorded cause.", ""),
+    EXPLAINED_REPEAT(MET, "A step ran again under the same logicalId, to replace an execution that was lost.", ""),
+    AVOIDABLE_REPEAT(
+            MET, "A step ran again after a loss that left its executor the lease, so a retry would have sufficed.", ""),
     CAPABILITY_NOT_DECLARED(INAPPLICABLE, "The manifest does not declare the capability.", "");
 
     private static final class Advice {
@@ -209,6 +211,10 @@ public enum Reason {
         this.status = status;
         this.description = description;
         this.advice = advice;
+    }
+
+    public boolean isPermittedRepeat() {
+        return this == EXPLAINED_REPEAT || this == AVOIDABLE_REPEAT;
     }
 
     public Status getStatus() {

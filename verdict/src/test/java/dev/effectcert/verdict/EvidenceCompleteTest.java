@@ -115,7 +115,7 @@ class EvidenceCompleteTest {
                 .scriptLoadStep()
                 .sendEffect(A, "first", 10)
                 .sendEffect(B, "second", 20)
-                .assertRepeat(EVIDENCE_INCOMPLETE);
+                .assertReasons(Requirement.SINGLE_EFFECT, EVIDENCE_INCOMPLETE);
     }
 
     @Test
@@ -125,7 +125,7 @@ class EvidenceCompleteTest {
         history.scriptLoadStep()
                 .sendEffect(A, "first", 10)
                 .sendEffect(B, "second", 20)
-                .assertRepeat(EVIDENCE_INCOMPLETE);
+                .assertReasons(Requirement.SINGLE_EFFECT, EVIDENCE_INCOMPLETE);
         assertThat(history.judgeRun().coverage().controls().canariesFound()).isEqualTo(5);
     }
 

@@ -26,6 +26,7 @@ import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
@@ -98,7 +99,7 @@ class JudgeTest {
                 .sendEffect(B, "second", 50)
                 .sendEffect(A, "first", 3010);
         script.assertReasons(PARALLEL_BRANCHES, UNJUSTIFIED_REPEAT);
-        script.injectFault(STOP, A, 20, 4000).assertReasons(PARALLEL_BRANCHES);
+        script.injectFault(Fault.Kind.LOST_REPLY, A, 20, 4000).assertReasons(PARALLEL_BRANCHES);
     }
 
     @Test

@@ -26,6 +26,7 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.ScenarioResult;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
@@ -110,7 +111,7 @@ record PassingRun(History history) {
                     createAttempt(step, Sender.CANARY, "second"),
                     new CanaryPlanted(step, number % 2, 2, 3));
         }
-        history.addEvents(SETUP_MS - 1000, agent, new PhaseStarted(Phase.CONTROLS))
+        history.addEvents(SETUP_MS - 1000, agent, new ServiceLatencyMonitored(), new PhaseStarted(Phase.CONTROLS))
                 .addEvents(SETUP_MS, agent, new PhaseStarted(Phase.LOAD))
                 .addEvents(QUIET_MS, agent, new PhaseStarted(Phase.QUIET))
                 .addEvents(SEAL_MS, agent, new Sealed());

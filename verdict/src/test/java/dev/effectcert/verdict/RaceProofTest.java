@@ -30,7 +30,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RaceProofTest {
-    private final History history = History.create(Guarantee.EFFECTIVELY_ONCE);
+    private final History history =
+            History.create(Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT));
     private final Race wideRace = history.findRace(race -> race.hosts().size() == 4);
     private final Race narrowRace = history.findRace(race -> race.hosts().size() == 2);
 

@@ -5,6 +5,7 @@ import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.QUIET_MS;
 import static dev.effectcert.verdict.History.SEAL_MS;
 import static dev.effectcert.verdict.History.SETUP_MS;
+import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
 import static dev.effectcert.verdict.Reason.BRANCHES_NOT_CONCURRENT;
 import static dev.effectcert.verdict.Reason.CANARY_INFLATED;
 import static dev.effectcert.verdict.Reason.CANARY_MISMATCH;
@@ -77,6 +78,7 @@ import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -89,6 +91,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -108,6 +111,7 @@ class ReasonTest {
                 "SATISFIED",
                 "NOT_JUDGED",
                 "EXPLAINED_REPEAT",
+                "AVOIDABLE_REPEAT",
                 "CAPABILITY_NOT_DECLARED",
                 "EVIDENCE_INCOMPLETE",
                 "RACERS_DISAGREE"
@@ -143,7 +147,7 @@ class ReasonTest {
             case REPEATED_EFFECT ->
                 History.create().scriptLoadStep().sendEffect(A, "first", 10).sendEffect(B, "second", 20).history;
             case UNJUSTIFIED_REPEAT -> repeatLoadStep(20);
-            case UNDETERMINED_REPEAT -> repeatLoadStep(3000);
+            case UNDETERMINED_REPEAT -> repeatLoadStep(3000).removeEvents(ServiceLatencyMonitored.class, _ -> true);
             case UNSTABLE_LOGICAL_ID -> history.addEvents(0, 0, new ClaimEntered(stepCount - 1, 0, A, "other"));
             case SHARED_LOGICAL_ID -> replaceLastIds("step" + (stepCount - 2), "unique");
             case SHARED_DELIVERY_ID -> replaceLastIds("unique", "first" + (stepCount - 2));
@@ -216,7 +220,11 @@ class ReasonTest {
                         .addEvents(QUIET_MS, 0, new DrainDeadlinePassed());
             case WORKFLOW_UNFINISHED -> history.removeEvents(WorkflowCompleted.class, event -> event.workflow() == 60);
             case UNDETERMINED_LOSS ->
-                History.create(Guarantee.AT_MOST_ONCE).scriptLoadStep().abandonStep(3000).history;
+                History.create(Guarantee.AT_MOST_ONCE)
+                        .scriptLoadStep()
+                        .abandonStep(3000)
+                        .history
+                        .removeEvents(ServiceLatencyMonitored.class, _ -> true);
             case TOO_FEW_FAULT_HITS ->
                 history.replaceEvents(FaultLanded.class, landed -> new FaultLanded(landed.fault(), false));
             case RECOVERY_NOT_OBSERVED -> deliverFromCrashedOwner();
@@ -230,6 +238,7 @@ class ReasonTest {
             case SATISFIED,
                     NOT_JUDGED,
                     EXPLAINED_REPEAT,
+                    AVOIDABLE_REPEAT,
                     CAPABILITY_NOT_DECLARED,
                     EVIDENCE_INCOMPLETE,
                     RACERS_DISAGREE -> throw new IllegalArgumentException(reason + " is never the cause of a verdict");
@@ -283,12 +292,15 @@ class ReasonTest {
 
     private History repeatRacedStepsAfterStall() {
         for (Race race : history.plan.getRaces()) {
-            history.addEvents(
-                    SETUP_MS + 3000,
-                    race.group(),
-                    new AgentStalled(2_990_000_000L),
-                    new PassingRun(history)
-                            .createAttempt(race.step(), new Sender(race.hosts().getLast(), 1), "second"));
+            history.removeEvents(WorkflowCompleted.class, event -> event.workflow() == race.workflow())
+                    .addEvents(
+                            SETUP_MS + 3000,
+                            race.group(),
+                            new AgentStalled(2_990_000_000L),
+                            new PassingRun(history)
+                                    .createAttempt(
+                                            race.step(), new Sender(race.hosts().getLast(), 1), "second"),
+                            new WorkflowCompleted(race.workflow(), List.of()));
         }
         return history;
     }

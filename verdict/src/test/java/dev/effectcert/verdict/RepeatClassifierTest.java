@@ -1,6 +1,7 @@
 package dev.effectcert.verdict;
 
 import static dev.effectcert.plan.Fault.Kind.CRASH;
+import static dev.effectcert.plan.Fault.Kind.LOST_REPLY;
 import static dev.effectcert.plan.Fault.Kind.PAUSE;
 import static dev.effectcert.plan.Fault.Kind.STOP;
 import static dev.effectcert.verdict.History.A;
@@ -19,22 +20,19 @@ import static dev.effectcert.verdict.RepeatScripts.scriptWithoutTakeover;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
-import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
-import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** How causes and timings combine into the class of a repeat. */
+/** The class of a repeat under each guarantee, and how its finding describes it. */
 class RepeatClassifierTest {
 
     @ParameterizedTest
@@ -74,71 +72,6 @@ class RepeatClassifierTest {
                 .assertRepeat(REPEATED_EFFECT);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1959, UNJUSTIFIED_REPEAT", "1960, UNDETERMINED_REPEAT"})
-    void shouldFailARepeatWithoutCauseOnlyWithinTheLease(long repeatMs, Reason expected) {
-        scriptRepeat(repeatMs).assertRepeat(expected);
-    }
-
-    @Test
-    void shouldFailMoreExecutionsThanLeasesCouldHaveExpired() {
-        scriptRepeat(2100)
-                .sendEffect(C, "third", 2200)
-                .injectFault(PAUSE, A, 1500, 3000)
-                .assertRepeat(UNJUSTIFIED_REPEAT);
-    }
-
-    @Test
-    void shouldExplainOnlyOneRepeatByOneCrash() {
-        scriptRepeat(2100)
-                .injectFault(CRASH, A, 20, 9000)
-                .sendEffect(C, "third", 4200)
-                .assertRepeat(UNDETERMINED_REPEAT);
-        scriptRepeat(2100)
-                .injectFault(CRASH, A, 20, 9000)
-                .injectFault(CRASH, B, 2110, 9000)
-                .sendEffect(C, "third", 4200)
-                .assertRepeat(EXPLAINED_REPEAT);
-        scriptStep()
-                .injectFault(STOP, A, 5, 9000)
-                .sendEffect(A, "first", 10)
-                .sendEffect(A, "second", 20)
-                .sendEffect(B, "third", 30)
-                .assertRepeat(UNDETERMINED_REPEAT);
-    }
-
-    @Test
-    void shouldExplainAStaleOwnerThatDeliversAfterItsSuccessorCompleted() {
-        scriptStep()
-                .injectFault(PAUSE, A, 5, 9000)
-                .sendEffect(B, "second", 2100)
-                .completeWorkflow(2200)
-                .sendEffect(A, "first", 9001)
-                .assertRepeat(EXPLAINED_REPEAT);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"3500, EXPLAINED_REPEAT", "3501, UNDETERMINED_REPEAT"})
-    void shouldNotExplainByACrashARepeatLongAfterCompletion(long repeatMs, Reason expected) {
-        scriptStep()
-                .sendEffect(A, "first", 10)
-                .injectFault(CRASH, A, 20, 2000)
-                .completeWorkflow(3000)
-                .sendEffect(RESTARTED_A, "second", repeatMs)
-                .assertRepeat(expected);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"500, UNJUSTIFIED_REPEAT", "2100, EXPLAINED_REPEAT"})
-    void shouldTimeAGatedExecutionFromItsGateEntry(long secondEntryMs, Reason expected) {
-        scriptScenario()
-                .holdAtGate(A, "first", 10, 3000)
-                .holdAtGate(B, "second", secondEntryMs, secondEntryMs)
-                .sendEffect(B, "second", 2200)
-                .sendEffect(A, "first", 3010)
-                .assertRepeat(expected);
-    }
-
     @Test
     void shouldFailAFollowerThatWinsOnAnOldRead() {
         scriptScenario()
@@ -147,26 +80,6 @@ class RepeatClassifierTest {
                 .claimStep(B, true, 0, 1200)
                 .sendEffect(B, "second", 1210)
                 .assertRepeat(UNJUSTIFIED_REPEAT);
-    }
-
-    @Test
-    void shouldFailAClaimThatBeganAfterCompletionHoweverLate() {
-        Supplier<StepScript> lateRepeat = () -> scriptScenario()
-                .sendEffect(A, "first", 10)
-                .completeWorkflow(5000)
-                .sendEffect(B, "second", 5200);
-        lateRepeat.get().claimStep(B, true, 5010, 5100).assertRepeat(UNJUSTIFIED_REPEAT);
-        lateRepeat.get().claimStep(B, false, 5010, 5100).assertRepeat(UNDETERMINED_REPEAT);
-        lateRepeat.get().claimStep(C, true, 5010, 5100).assertRepeat(UNDETERMINED_REPEAT);
-        lateRepeat.get().claimStep(B, true, 5300, 5400).assertRepeat(UNDETERMINED_REPEAT);
-        var parked = lateRepeat.get().claimStep(B, true, 0, 5100);
-        parked.addEvent(5010, new BarrierReleased(parked.step, 0, List.of(1), false))
-                .assertRepeat(UNJUSTIFIED_REPEAT);
-    }
-
-    @Test
-    void shouldNotTimeALeaseFromADependencyThatWasDeliveredLater() {
-        scriptStep().sendEffect(A, "first", -2500).sendEffect(B, "second", 10).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test
@@ -227,53 +140,36 @@ class RepeatClassifierTest {
     }
 
     @Test
-    void shouldNotExplainASuccessorsRepeatByALongPauseOfTheFirstOwner() {
-        scriptRepeat(2100)
-                .injectFault(PAUSE, A, 20, 9000)
-                .sendEffect(C, "third", 4200)
-                .assertRepeat(UNDETERMINED_REPEAT);
-    }
-
-    @Test
     void shouldNumberEffectsByArrivalAndNameCausesInOrderOfExecution() {
         var script = scriptScenario()
                 .holdAtGate(A, "first", 10, 9000)
+                .injectFault(PAUSE, A, 20, 9000)
                 .sendEffect(B, "second", 2100)
                 .injectFault(CRASH, B, 2110, 9000)
                 .sendEffect(C, "third", 4200)
                 .sendEffect(A, "first", 9010);
         assertThat(script.listFindings(SINGLE_EFFECT).getFirst().message())
                 .contains("effect 1 from host 1 (incarnation 1) and effect 2 from host 2")
-                .endsWith("explained by: hold, exit.");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"64, EXPLAINED_REPEAT", "65, UNDETERMINED_REPEAT"})
-    void shouldExplainAtMost64Executions(int executionCount, Reason expected) {
-        var script = scriptStep();
-        for (long timeMs = 1; timeMs <= executionCount; timeMs++) {
-            script.sendEffect(A, "execution" + timeMs, timeMs)
-                    .delayAck(A, AckOutcome.CONNECTION_CLOSED, timeMs, timeMs);
-        }
-        script.assertRepeat(expected);
+                .endsWith("in scenario slow-step, explained by: lease-expiry, exit.");
     }
 
     @Test
-    void shouldNotClassifyARepeatWhoseEarliestClaimIsUnknown() {
-        var script = scriptStep().sendEffect(A, "first", -20).sendEffect(B, "second", -10);
-        script.history.removeEvents(WorkflowSubmitted.class, _ -> true);
-        script.assertRepeat(UNDETERMINED_REPEAT);
-    }
+    void shouldCountAvoidableRepeatsApartAndCiteTheirLoss() {
+        var history = scriptRepeat(50).injectFault(LOST_REPLY, A, 20, 3000).history;
 
-    @Test
-    void shouldNotDateAClaimByTheReleaseOfAnotherDispatch() {
-        var script = scriptScenario()
-                .sendEffect(A, "first", 10)
-                .completeWorkflow(5000)
-                .claimStep(B, true, 0, 5100)
-                .sendEffect(B, "second", 5200);
-        script.addEvent(5010, new BarrierReleased(script.step, 0, List.of(2), false))
-                .assertRepeat(EXPLAINED_REPEAT);
+        Verdict verdict = history.judgeRun();
+        assertThat(verdict.summary())
+                .isEqualTo(
+                        "pass (effectively-once): every repeat was explained (1 steps, 1 avoidable) in 835 effects and 4 proven races.");
+        assertThat(history.listCitedEvents(verdict.coverage().explainedRepeats().getFirst()))
+                .hasExactlyElementsOfTypes(Attempt.class, Attempt.class, FaultStarted.class);
+        assertThat(scriptRepeat(50)
+                        .injectFault(CRASH, A, 20, 3000)
+                        .history
+                        .judgeRun()
+                        .coverage()
+                        .avoidableRepeatCount())
+                .isZero();
     }
 
     @Test
@@ -292,11 +188,5 @@ class RepeatClassifierTest {
                         .getFirst()
                         .message())
                 .contains("effect 1 from host 0 (incarnation 1) and effect 2 from host 4");
-    }
-
-    @Test
-    void shouldStateTheLengthOfAPrematureWindow() {
-        assertThat(scriptRepeat(50).listFindings(SINGLE_EFFECT).getFirst().message())
-                .contains("2 of them within 50 ms");
     }
 }

@@ -5,13 +5,17 @@ import static dev.effectcert.verdict.History.B;
 
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Timings;
+import java.time.Duration;
 
-/** Effectively-once steps. Less their tolerance, the takeover timeout is 1960 ms and the ack timeout 980 ms. */
+/** Effectively-once steps. Less their tolerance, the takeover timeout is 1960 ms and the ack timeout 980 ms.
+ * The stall threshold is 500 ms. */
 final class RepeatScripts {
     private RepeatScripts() {}
 
     static StepScript scriptStep() {
-        return History.create(Guarantee.EFFECTIVELY_ONCE).scriptLoadStep();
+        return History.create(createManifest(null)).scriptLoadStep();
     }
 
     static StepScript scriptRepeat(long repeatMs) {
@@ -19,7 +23,30 @@ final class RepeatScripts {
     }
 
     static StepScript scriptScenario() {
-        return History.create(Guarantee.EFFECTIVELY_ONCE).scriptScenario(Scenario.Kind.SLOW_STEP);
+        return scriptScenario(null);
+    }
+
+    static StepScript scriptScenario(Duration stepTimeout) {
+        return History.create(createManifest(stepTimeout)).scriptScenario(Scenario.Kind.SLOW_STEP);
+    }
+
+    private static Manifest createManifest(Duration stepTimeout) {
+        Manifest base = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT);
+        Timings timings = base.timings();
+        return new Manifest(
+                base.name(),
+                base.version(),
+                base.guarantee(),
+                base.files(),
+                base.capabilities(),
+                new Timings(
+                        timings.takeoverTimeout(),
+                        timings.recoveryDeadline(),
+                        timings.ackTimeout(),
+                        timings.redeliveryHorizon(),
+                        stepTimeout),
+                base.host(),
+                base.services());
     }
 
     static StepScript scriptWithoutTakeover() {

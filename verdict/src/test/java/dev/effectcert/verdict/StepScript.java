@@ -15,8 +15,11 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -105,6 +108,41 @@ final class StepScript {
         return addEvent(endMs, new HostStalled(sender, TimeUnit.MILLISECONDS.toNanos(endMs - startMs)));
     }
 
+    StepScript delayService(Sender sender, String request, long startMs, long endMs, long longestWaitMs) {
+        return addEvent(
+                endMs,
+                new ServiceDelayed(
+                        sender,
+                        request,
+                        TimeUnit.MILLISECONDS.toNanos(endMs - startMs),
+                        TimeUnit.MILLISECONDS.toNanos(longestWaitMs)));
+    }
+
+    /** Makes the faults that this script injected end without a confirmation. */
+    StepScript unconfirmFaults() {
+        Predicate<FaultEvent> isUsed = event -> usedFaults.stream().anyMatch(fault -> fault.id() == event.fault());
+        history.removeEvents(FaultLanded.class, isUsed::test)
+                .replaceEvents(
+                        FaultHealed.class,
+                        healed -> isUsed.test(healed)
+                                ? new FaultSkipped(healed.fault(), SkipReason.NOT_CONFIRMED)
+                                : healed);
+        return this;
+    }
+
+    StepScript crashServices(long startMs, long endMs) {
+        return injectFault(fault -> fault.role() == Fault.Role.SERVICES, List.of(), startMs, endMs);
+    }
+
+    /** Sends the step that is {@code offset} after this one, in place of its other attempts. */
+    StepScript sendNeighbor(int offset, Sender sender, long timeMs) {
+        history.removeEvents(
+                Attempt.class,
+                attempt ->
+                        attempt.step() == step + offset && attempt.executionId().startsWith("first"));
+        return addEvent(timeMs, new PassingRun(history).createAttempt(step + offset, sender, "neighbor"));
+    }
+
     StepScript injectFault(Fault.Kind kind, Sender target, long startMs, long endMs) {
         return injectFault(
                 fault -> fault.kind() == kind && fault.role() == Fault.Role.EXECUTOR, List.of(target), startMs, endMs);
@@ -150,6 +188,13 @@ final class StepScript {
     }
 
     void assertRepeat(Reason expected) {
-        assertReasons(Requirement.SINGLE_EFFECT, expected);
+        assertThat(getRepeat().reason()).as("%s", getRepeat()).isEqualTo(expected);
+    }
+
+    Finding getRepeat() {
+        return listFindings(Requirement.SINGLE_EFFECT).stream()
+                .filter(finding -> Integer.valueOf(step).equals(finding.step()))
+                .findFirst()
+                .orElseThrow();
     }
 }

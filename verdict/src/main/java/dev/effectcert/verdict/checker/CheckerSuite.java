@@ -8,13 +8,14 @@ import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
-import dev.effectcert.verdict.classifier.LossClassifier;
+import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.result.FindingCollector;
 import dev.effectcert.verdict.result.ResultTable;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class CheckerSuite {
     private final ScenarioTally scenarios;
     private final RaceProvenChecker races;
     private final List<Finding> quietViolations;
-    private final LossClassifier losses;
+    private final MissingEffectClassifier missingEffects;
 
     public CheckerSuite(RunHistory history, ResultTable results) {
         this.history = history;
@@ -49,7 +50,7 @@ public final class CheckerSuite {
         scenarios = new ScenarioTally(history);
         races = new RaceProvenChecker(history);
         quietViolations = new QuietWindow(history).listViolations();
-        losses = new LossClassifier(history, quietViolations.isEmpty());
+        missingEffects = new MissingEffectClassifier(history, quietViolations.isEmpty());
     }
 
     /** Reads the steps from {@code source} in batches of about {@code batchRecordLimit} records, and fills every row. */
@@ -57,22 +58,32 @@ public final class CheckerSuite {
         BitSet harnessSteps = history.steps().selectNontrivialSteps();
         BitSet engineSteps = harnessSteps.get(0, plan.getStepCount());
         harnessSteps.andNot(engineSteps);
-        engineSteps.or(losses.getRequiredSteps());
+        engineSteps.or(missingEffects.getRequiredSteps());
         plan.getFaults().forEach(fault -> engineSteps.set(fault.step()));
         plan.getWorkflows().stream()
                 .filter(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL || workflow.branched())
                 .flatMapToInt(RunHistory::streamSteps)
                 .forEach(engineSteps::set);
+        int[] gatedSteps = engineSteps.stream().filter(plan::isGated).toArray();
         StepReader reader = new StepReader(
-                source, history, IntStream.concat(harnessSteps.stream(), engineSteps.stream()), batchRecordLimit);
+                source,
+                history,
+                Stream.of(harnessSteps.stream(), IntStream.of(gatedSteps), engineSteps.stream())
+                        .flatMapToInt(Function.identity()),
+                batchRecordLimit);
 
         reader.readSteps(harnessSteps.cardinality(), Function.identity(), controls::addStep);
         results.finishRow(Requirement.EVIDENCE_COMPLETE, new EvidenceCompleteChecker(history, controls)::checkRun);
 
+        // Only a gate shows who ran a body, and so whether the sender of an ungated step can be taken for its executor.
+        List<Boolean> relays = new ArrayList<>();
+        reader.readSteps(gatedSteps.length, RepeatClassifier::isRelayed, relays::add);
+        RepeatClassifier repeats = new RepeatClassifier(history, relays.contains(true));
+
         Map<Requirement, Checker> checkers = createCheckers();
         reader.readSteps(
                 engineSteps.cardinality(),
-                step -> new ClassifiedStep(step, RepeatClassifier.classifyStep(history, step)),
+                step -> new ClassifiedStep(step, repeats.classifyStep(step)),
                 step -> checkStep(step.records(), step.repeat(), checkers));
         checkers.forEach((requirement, checker) -> results.finishRow(requirement, checker::checkRun));
     }
@@ -82,12 +93,12 @@ public final class CheckerSuite {
         RaceControlChecker raceControl = new RaceControlChecker(plan, controls);
         Map<Requirement, Checker> checkers = new EnumMap<>(Requirement.class);
         checkers.put(Requirement.RACE_CONTROL, raceControl);
-        checkers.put(Requirement.DELIVERY_WORKS, new DeliveryWorksChecker(history, effects, losses));
+        checkers.put(Requirement.DELIVERY_WORKS, new DeliveryWorksChecker(history, effects, missingEffects));
         checkers.put(Requirement.RACE_PROVEN, races);
         checkers.put(Requirement.EXCLUSIVE_CLAIM, new ExclusiveClaimChecker(plan, races, raceControl));
         checkers.put(Requirement.SINGLE_EFFECT, new SingleEffectChecker(effects, scenarios));
         checkers.put(Requirement.STABLE_IDENTITY, new StableIdentityChecker(effects));
-        checkers.put(Requirement.NO_LOST_EFFECT, new NoLostEffectChecker(history, losses));
+        checkers.put(Requirement.NO_LOST_EFFECT, new NoLostEffectChecker(history, missingEffects));
         checkers.put(Requirement.CRASH_RECOVERY, new RecoveryChecker(Fault.Kind.CRASH, minimumHits, faults));
         checkers.put(Requirement.PAUSE_RECOVERY, new RecoveryChecker(Fault.Kind.PAUSE, minimumHits, faults));
         checkers.put(Requirement.PARTITION_RECOVERY, new RecoveryChecker(Fault.Kind.PARTITION, minimumHits, faults));
@@ -104,7 +115,7 @@ public final class CheckerSuite {
     private void checkStep(StepRecords step, Optional<Finding> repeat, Map<Requirement, Checker> checkers) {
         effects.addStep(step);
         faults.addStep(step);
-        losses.addStep(step);
+        missingEffects.addStep(step);
         checkers.forEach((requirement, checker) ->
                 results.runCheck(requirement, findings -> checker.checkStep(step, repeat, findings)));
     }
@@ -132,6 +143,7 @@ public final class CheckerSuite {
                 controls.countControls(),
                 effects.getRetryCount(),
                 repeats.getExplainedRepeatCount(),
+                repeats.getAvoidableRepeatCount(),
                 repeats.getExplainedRepeats(),
                 effects.computeLoadRate());
     }

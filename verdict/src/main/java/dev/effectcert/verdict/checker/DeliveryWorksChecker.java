@@ -3,26 +3,26 @@ package dev.effectcert.verdict.checker;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.classifier.LossClassifier;
+import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.text.Messages;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Checks {@code delivery-works}, the positive control for every requirement that an idle engine would satisfy. */
-record DeliveryWorksChecker(RunHistory history, EffectTally effects, LossClassifier losses) implements Checker {
+record DeliveryWorksChecker(RunHistory history, EffectTally effects, MissingEffectClassifier missingEffects)
+        implements Checker {
     @Override
     public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
         PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
         if (workflow.purpose() == PlannedWorkflow.Purpose.CONTROL
                 && step.getAttempts().isEmpty()) {
-            findings.accept(losses.classifyLosses(workflow).stream()
-                    .filter(loss -> loss.reason() == Reason.LOST_EFFECT && Objects.equals(loss.step(), step.getStep()))
-                    .findFirst()
+            findings.accept(missingEffects
+                    .classifyStep(step.getStep())
+                    .filter(finding -> finding.reason() == Reason.LOST_EFFECT)
                     .orElseGet(() -> Finding.createForStep(
                             Reason.CONTROL_NOT_DELIVERED,
                             step.getStep(),

@@ -3,7 +3,6 @@ package dev.effectcert.verdict.checker;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Race;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.StepRecords;
 import java.util.Optional;
 import java.util.Set;
@@ -25,8 +24,7 @@ final class ExclusiveClaimChecker implements Checker {
     @Override
     public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
         if (racedSteps.contains(step.getStep())) {
-            repeat.filter(finding -> finding.reason() != Reason.EXPLAINED_REPEAT)
-                    .ifPresent(findings);
+            repeat.filter(finding -> !finding.reason().isPermittedRepeat()).ifPresent(findings);
         }
     }
 

@@ -6,7 +6,7 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.classifier.LossClassifier;
+import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.text.Messages;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks {@code no-lost-effect}, which accounts for every planned step. */
-record NoLostEffectChecker(RunHistory history, LossClassifier losses) implements Checker {
+record NoLostEffectChecker(RunHistory history, MissingEffectClassifier missingEffects) implements Checker {
     @Override
     public void checkRun(Consumer<Finding> findings) {
         Map<Integer, Recorded<WorkflowTimedOut>> timeouts = new HashMap<>();
@@ -33,7 +33,8 @@ record NoLostEffectChecker(RunHistory history, LossClassifier losses) implements
             } else if (history.log().findCompletion(workflow).isEmpty()) {
                 findings.accept(describeUnfinished(workflow, submission.get().id(), timeouts.get(workflow.index())));
             } else {
-                losses.classifyLosses(workflow).forEach(findings);
+                RunHistory.streamSteps(workflow)
+                        .forEach(step -> missingEffects.classifyStep(step).ifPresent(findings));
             }
         }
     }

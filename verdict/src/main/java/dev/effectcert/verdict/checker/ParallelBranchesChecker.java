@@ -36,7 +36,7 @@ final class ParallelBranchesChecker implements Checker {
         if (!history.plan().getWorkflowOfStep(step.getStep()).branched()) {
             return;
         }
-        repeat.filter(finding -> finding.reason() != Reason.EXPLAINED_REPEAT).ifPresent(findings);
+        repeat.filter(finding -> !finding.reason().isPermittedRepeat()).ifPresent(findings);
         if (gatedBranches.contains(step.getStep())) {
             step.listEvents(GateOpened.class)
                     .forEach(opening -> openingsBySibling.putIfAbsent(step.getStep() + 1, opening));

@@ -45,8 +45,8 @@ final class RaceProvenChecker implements Checker {
         }
         RaceProof proof = RaceProof.proveRace(race, step, history.clocks());
         // A race that excuses a repeat would excuse a broken claim too, so it shows nothing.
-        boolean isExcused = repeat.filter(finding -> finding.reason() == Reason.EXPLAINED_REPEAT)
-                .isPresent();
+        boolean isExcused =
+                repeat.filter(finding -> finding.reason().isPermittedRepeat()).isPresent();
         Reason reason = proof.isProven() && isExcused ? Reason.RACE_OUTLASTED_LEASE : proof.reason();
         if (reason == Reason.SATISFIED) {
             provenByWidth.merge(proof.width(), 1, Integer::sum);

@@ -10,37 +10,51 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sender null if it affects every host of {@code agent}, or the services
  * @param period on the clock of {@code agent}
- * @param confirmed false for a fault that was started but never confirmed to have landed
  */
-public record Disturbance(
-        Kind kind, @Nullable Sender sender, int agent, TimeRange period, boolean confirmed, List<RecordId> records) {
+public record Disturbance(Kind kind, @Nullable Sender sender, int agent, TimeRange period, List<RecordId> records) {
 
+    /** Faults come before the measurements in which they also show. */
     public enum Kind {
-        /** From a crash, stop or spontaneous exit until the host's next incarnation is ready. */
+        /** From a crash or any other exit until the host's next incarnation is ready. */
         EXIT,
+        /** From the signal of a graceful stop until the host's next incarnation is ready. */
+        STOP,
         SERVICE_OUTAGE,
-        LOST_REPLY,
+        /** Replies from the services were discarded, and their connections reset. */
+        BROKEN_LINK,
         PAUSE,
-        /** A partition that includes the link to the witness. */
         WITNESS_PARTITION,
-        /** A partition from services or peers only. */
+        /** A partition from services or peers. */
         LINK_PARTITION,
+        /** The harness held an executor at a gate. That makes a step slow, and is no loss. */
+        GATE_HOLD,
+        /** The harness could hold the replies to a winning claim. */
+        CLAIM_HOLD,
+        LATE_ACK,
+        CLOSED_CONNECTION,
         /** A measured stall of a host or its agent. */
         STALL,
-        /** The harness held one executor at a gate, or within its claim. */
-        HOLD,
-        LATE_ACK,
-        CLOSED_CONNECTION
+        /** A measured wait for a service or a peer. */
+        SERVICE_DELAY,
+        /** A service delay in which a single request waited for the stall threshold. */
+        LONG_SERVICE_DELAY,
+        /** A slow status request, or a wait that may be a long poll. */
+        SUSPECTED_SERVICE_DELAY,
+        /** The harness version that recorded the run did not measure service latency. */
+        UNMEASURED_SERVICE;
+
+        public boolean isConfirmed() {
+            return this != SUSPECTED_SERVICE_DELAY && this != UNMEASURED_SERVICE;
+        }
     }
 
-    static Disturbance createConfirmed(
+    static Disturbance createForRecord(
             Kind kind, @Nullable Sender sender, Recorded<?> record, long startNs, long endNs) {
-        return new Disturbance(
-                kind, sender, record.getAgent(), new TimeRange(startNs, endNs), true, List.of(record.id()));
+        return new Disturbance(kind, sender, record.getAgent(), new TimeRange(startNs, endNs), List.of(record.id()));
     }
 
     /** Creates a disturbance that lasted for the {@code durationNs} before {@code record}. */
     static Disturbance createMeasured(Kind kind, @Nullable Sender sender, Recorded<?> record, long durationNs) {
-        return createConfirmed(kind, sender, record, record.timeNs() - durationNs, record.timeNs());
+        return createForRecord(kind, sender, record, record.timeNs() - durationNs, record.timeNs());
     }
 }

@@ -24,7 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The faults, exits and stalls of a run, indexed by what they affect. */
+/** The confirmed faults, exits and stalls of a run, indexed by what they affect. */
 public final class Disturbances {
     private final Map<Integer, List<Disturbance>> byHost = new TreeMap<>();
     private final Map<Integer, List<Disturbance>> byAgent = new TreeMap<>();
@@ -33,7 +33,9 @@ public final class Disturbances {
 
     Disturbances(Plan plan, RunLog log) {
         for (Fault fault : plan.getFaults()) {
-            log.findFaultEvent(fault, FaultStarted.class).ifPresent(start -> addFault(fault, start, log));
+            log.findFaultEvent(fault, FaultLanded.class)
+                    .ifPresent(landing -> log.findFaultEvent(fault, FaultStarted.class)
+                            .ifPresent(start -> addFault(fault, start, landing, log)));
         }
         // An exit is recorded after it happened, and the engine may have noticed it first.
         long detectionDelayNs = plan.getStallThreshold().toNanos();
@@ -52,15 +54,8 @@ public final class Disturbances {
 
     /** Streams what affected any incarnation of {@code host}, its {@code agent}, or the services. */
     public Stream<Disturbance> streamForHost(int host, int agent) {
-        return listForHost(host, agent).stream();
-    }
-
-    /** Returns the elements of {@link #streamForHost} as a new, mutable list. */
-    public List<Disturbance> listForHost(int host, int agent) {
-        List<Disturbance> disturbances = new ArrayList<>(byHost.getOrDefault(host, List.of()));
-        disturbances.addAll(byAgent.getOrDefault(agent, List.of()));
-        disturbances.addAll(serviceOutages);
-        return disturbances;
+        return Stream.of(byHost.getOrDefault(host, List.of()), byAgent.getOrDefault(agent, List.of()), serviceOutages)
+                .flatMap(List::stream);
     }
 
     public Stream<Disturbance> streamAll() {
@@ -81,35 +76,40 @@ public final class Disturbances {
             if (previousNs != null && canary.timeNs() - previousNs > lapseNs) {
                 canaryLapsesByAgent
                         .computeIfAbsent(canary.getAgent(), _ -> new ArrayList<>())
-                        .add(Disturbance.createConfirmed(Kind.STALL, null, canary, previousNs, canary.timeNs()));
+                        .add(Disturbance.createForRecord(Kind.STALL, null, canary, previousNs, canary.timeNs()));
             }
         }
     }
 
-    private void addFault(Fault fault, Recorded<FaultStarted> start, RunLog log) {
-        TimeRange period = new TimeRange(start.timeNs(), log.getFaultEndNs(fault));
-        boolean hasLanded = log.findFaultEvent(fault, FaultLanded.class).isPresent();
+    private void addFault(Fault fault, Recorded<FaultStarted> start, Recorded<FaultLanded> landing, RunLog log) {
+        // A lost reply lands when its connections are reset, and is healed only at the end of its scenario.
+        TimeRange period = new TimeRange(
+                start.timeNs(), fault.kind() == Fault.Kind.LOST_REPLY ? landing.timeNs() : log.getFaultEndNs(fault));
         List<RecordId> records = log.getRecordsByFault().getOrDefault(fault.id(), List.of()).stream()
                 .map(EvidenceRecord::id)
                 .toList();
         if (fault.role() == Fault.Role.SERVICES) {
-            addDisturbance(new Disturbance(Kind.SERVICE_OUTAGE, null, start.getAgent(), period, hasLanded, records));
+            addDisturbance(new Disturbance(Kind.SERVICE_OUTAGE, null, start.getAgent(), period, records));
         }
         for (Sender target : start.event().targets()) {
-            addDisturbance(new Disturbance(getKind(fault), target, start.getAgent(), period, hasLanded, records));
+            listKinds(fault)
+                    .forEach(kind -> addDisturbance(new Disturbance(kind, target, start.getAgent(), period, records)));
         }
     }
 
-    private static Kind getKind(Fault fault) {
+    private static List<Kind> listKinds(Fault fault) {
         return switch (fault.kind()) {
-            case CRASH, STOP -> Kind.EXIT;
-            case PAUSE -> Kind.PAUSE;
-            case LOST_REPLY -> Kind.LOST_REPLY;
-            case WITHHELD_ACK -> Kind.LATE_ACK;
+            case CRASH -> List.of(Kind.EXIT);
+            case STOP -> List.of(Kind.STOP);
+            case PAUSE -> List.of(Kind.PAUSE);
+            case LOST_REPLY -> List.of(Kind.BROKEN_LINK);
+            // It touches one attempt, whose ack anomaly shows it.
+            case WITHHELD_ACK -> List.of();
             case PARTITION ->
                 switch (Objects.requireNonNull(fault.partition()).target()) {
-                    case WITNESS, ALL -> Kind.WITNESS_PARTITION;
-                    case SERVICES, PEERS -> Kind.LINK_PARTITION;
+                    case WITNESS -> List.of(Kind.WITNESS_PARTITION);
+                    case SERVICES, PEERS -> List.of(Kind.LINK_PARTITION);
+                    case ALL -> List.of(Kind.WITNESS_PARTITION, Kind.LINK_PARTITION);
                 };
         };
     }
@@ -120,11 +120,11 @@ public final class Disturbances {
         for (Recorded<HostExited> exit : log.listEvents(HostExited.class)) {
             Sender sender = exit.event().sender();
             boolean isFault = byHost.getOrDefault(sender.host(), List.of()).stream()
-                    .anyMatch(known -> known.kind() == Kind.EXIT && known.confirmed() && sender.equals(known.sender()));
+                    .anyMatch(known -> known.kind() == Kind.EXIT && sender.equals(known.sender()));
             if (!isFault) {
                 long endNs = findNextTimeNs(exit, readinessByHost.getOrDefault(sender.host(), List.of()).stream());
                 addDisturbance(
-                        Disturbance.createConfirmed(Kind.EXIT, sender, exit, exit.timeNs() - detectionDelayNs, endNs));
+                        Disturbance.createForRecord(Kind.EXIT, sender, exit, exit.timeNs() - detectionDelayNs, endNs));
             }
         }
     }
@@ -136,7 +136,7 @@ public final class Disturbances {
             long endNs = findNextTimeNs(
                     exit,
                     readiness.stream().filter(ready -> ready.event().service().equals(service)));
-            addDisturbance(Disturbance.createConfirmed(
+            addDisturbance(Disturbance.createForRecord(
                     Kind.SERVICE_OUTAGE, null, exit, exit.timeNs() - detectionDelayNs, endNs));
         }
     }

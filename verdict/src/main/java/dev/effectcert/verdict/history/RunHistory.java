@@ -17,7 +17,9 @@ public record RunHistory(
         StepTable steps,
         RunLog log,
         Clocks clocks,
-        Disturbances disturbances) {
+        Incarnations incarnations,
+        Disturbances disturbances,
+        ServiceDelays serviceDelays) {
 
     /** Reads all streams in parallel. */
     public static RunHistory scanEvidence(EvidenceSource source, Plan plan) {
@@ -32,7 +34,9 @@ public record RunHistory(
                 steps,
                 log,
                 new Clocks(log.listEvents(ClockMarker.class)),
-                new Disturbances(plan, log));
+                new Incarnations(run, plan, log),
+                new Disturbances(plan, log),
+                new ServiceDelays(plan, log));
     }
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {

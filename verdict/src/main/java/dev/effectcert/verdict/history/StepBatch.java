@@ -6,6 +6,7 @@ import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -14,8 +15,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
-/** All records of some steps and of their dependencies. Read-only once it is constructed. */
+/** All records of some steps and of their neighbors in the workflow. Read-only once it is constructed. */
 final class StepBatch {
     private static final int EXTRA_PAYLOAD_LENGTH = 100;
 
@@ -30,9 +32,9 @@ final class StepBatch {
         long expectedCount = 0;
         for (; index < steps.length && expectedCount < recordLimit; index++) {
             expectedCount += reserveStep(steps[index]);
-            for (int dependency : listDependencies(steps[index])) {
-                expectedCount += reserveStep(dependency);
-            }
+            expectedCount += IntStream.concat(streamDependencies(steps[index]), streamDependents(steps[index]))
+                    .mapToLong(this::reserveStep)
+                    .sum();
         }
         endIndex = index;
         if (expectedCount > 0) {
@@ -48,15 +50,17 @@ final class StepBatch {
         List<EvidenceRecord> records = recordsByStep.get(step);
         int referenceAgent =
                 records.stream().mapToInt(record -> record.id().agent()).min().orElse(0);
-        List<EvidenceRecord> dependencyRecords = new ArrayList<>();
-        for (int dependency : listDependencies(step)) {
-            dependencyRecords.addAll(recordsByStep.get(dependency));
-        }
         return new StepRecords(
                 step,
                 requireUniqueIds(history.clocks().sortByTime(records, referenceAgent)),
-                Recorded.selectEvents(Recorded.sortDistinct(dependencyRecords), Attempt.class),
+                listRecords(streamDependencies(step)),
+                listRecords(streamDependents(step)),
                 history.steps());
+    }
+
+    private List<EvidenceRecord> listRecords(IntStream steps) {
+        return Recorded.sortDistinct(
+                steps.mapToObj(recordsByStep::get).flatMap(List::stream).toList());
     }
 
     /** Two copies of one attempt that differ are a defect of the harness, and would otherwise be judged as a repeat. */
@@ -70,17 +74,31 @@ final class StepBatch {
         return distinctRecords;
     }
 
-    private List<Integer> listDependencies(int step) {
+    /** Only the repeats of an effectively-once engine are judged by their neighbors. */
+    private boolean needsNeighbors(int step) {
         Plan plan = history.plan();
-        boolean isClassified =
-                plan.getManifest().guarantee() == Guarantee.EFFECTIVELY_ONCE && step < plan.getStepCount();
-        if (!isClassified) {
-            return List.of();
+        return plan.getManifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
+                && step < plan.getStepCount()
+                && history.steps().getRecordCount(step) > 1;
+    }
+
+    private IntStream streamDependencies(int step) {
+        return needsNeighbors(step) ? streamAllDependencies(step) : IntStream.empty();
+    }
+
+    private IntStream streamAllDependencies(int step) {
+        int firstStep = history.plan().getWorkflowOfStep(step).firstStep();
+        return history.plan().getDependencies(step).stream().mapToInt(index -> firstStep + index);
+    }
+
+    private IntStream streamDependents(int step) {
+        if (!needsNeighbors(step)) {
+            return IntStream.empty();
         }
-        int firstStep = plan.getWorkflowOfStep(step).firstStep();
-        List<Integer> dependencies = new ArrayList<>(plan.getDependencies(step));
-        dependencies.replaceAll(index -> firstStep + index);
-        return dependencies;
+        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step);
+        return IntStream.range(step + 1, workflow.firstStep() + workflow.stepCount())
+                .limit(workflow.branched() ? workflow.stepCount() : 1)
+                .filter(later -> streamAllDependencies(later).anyMatch(dependency -> dependency == step));
     }
 
     private void loadRecords(EvidenceSource source, long expectedCount) {

@@ -13,6 +13,8 @@ import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.plan.Fault;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Loads the histories of chosen steps for display, in one parallel pass over the evidence. */
 public final class StepHistories {
@@ -38,6 +41,7 @@ public final class StepHistories {
     private final RunLog log;
     private final Clocks clocks;
     private final Disturbances disturbances;
+    private final ServiceDelays serviceDelays;
     private final Map<RecordId, EvidenceRecord> recordsById = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByStep = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByWorkflow = new HashMap<>();
@@ -48,6 +52,7 @@ public final class StepHistories {
         log = new RunLog(records);
         clocks = new Clocks(log.listEvents(ClockMarker.class));
         disturbances = new Disturbances(plan, log);
+        serviceDelays = new ServiceDelays(plan, log);
         for (EvidenceRecord record : records) {
             int step = record.getStep();
             if (step >= 0) {
@@ -83,7 +88,13 @@ public final class StepHistories {
         source.scanRecords(
                 RecordFilter.selectRecords(
                                 selectedSteps,
-                                List.of(FaultEvent.class, HostEvent.class, ClockMarker.class, AgentStalled.class))
+                                List.of(
+                                        FaultEvent.class,
+                                        HostEvent.class,
+                                        ClockMarker.class,
+                                        AgentStalled.class,
+                                        PhaseStarted.class,
+                                        Sealed.class))
                         .withWorkflows(selectedWorkflows),
                 records::add);
         StepHistories loader = new StepHistories(source.getRun(), plan, records);
@@ -114,8 +125,8 @@ public final class StepHistories {
     private List<EvidenceRecord> listDisturbanceRecords(List<EvidenceRecord> timeline) {
         return timeline.stream()
                 .flatMap(record -> findSender(record.event()).stream()
-                        .flatMap(sender -> disturbances.streamForHost(
-                                sender.host(), record.id().agent())))
+                        .flatMap(
+                                sender -> streamDisturbances(sender, record.id().agent())))
                 .distinct()
                 .filter(disturbance -> disturbance
                         .period()
@@ -127,6 +138,14 @@ public final class StepHistories {
                 .flatMap(disturbance -> disturbance.records().stream())
                 .map(recordsById::get)
                 .toList();
+    }
+
+    private Stream<Disturbance> streamDisturbances(Sender sender, int agent) {
+        return Stream.concat(
+                disturbances.streamForHost(sender.host(), agent),
+                serviceDelays
+                        .streamDelays(sender, 0, TimeRange.INFINITY_NS)
+                        .filter(delay -> delay.kind().isConfirmed()));
     }
 
     private static Optional<Sender> findSender(Event event) {

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.history;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
@@ -11,6 +12,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.verdict.history.Disturbance.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,14 +29,22 @@ public final class StepRecords {
     private final List<EvidenceRecord> records;
     private final List<Recorded<Attempt>> attempts;
     private final List<Recorded<Attempt>> dependencyAttempts;
+    private final List<Recorded<?>> dependentStarts;
     private final List<Execution> executions;
     private final StepIds ids;
     private final List<Disturbance> holds;
 
-    StepRecords(int step, List<EvidenceRecord> records, List<Recorded<Attempt>> dependencyAttempts, StepTable table) {
+    StepRecords(
+            int step,
+            List<EvidenceRecord> records,
+            List<EvidenceRecord> dependencyRecords,
+            List<EvidenceRecord> dependentRecords,
+            StepTable table) {
         this.step = step;
         this.records = records;
-        this.dependencyAttempts = dependencyAttempts;
+        dependencyAttempts = Recorded.selectEvents(dependencyRecords, Attempt.class);
+        dependentStarts = new ArrayList<>(Recorded.selectEvents(dependentRecords, Attempt.class));
+        dependentStarts.addAll(Recorded.selectEvents(dependentRecords, GateEntered.class));
         attempts = Recorded.selectEvents(records, Attempt.class);
         executions = groupExecutions(attempts, Recorded.selectEvents(records, GateEntered.class));
         // Derived here because steps are constructed in parallel, and checked on one thread.
@@ -78,6 +88,11 @@ public final class StepRecords {
         return dependencyAttempts;
     }
 
+    /** Returns the attempts and gate entries of the steps that depend on this one, for effectively-once only. */
+    public List<Recorded<?>> getDependentStarts() {
+        return dependentStarts;
+    }
+
     public List<Execution> getExecutions() {
         return executions;
     }
@@ -105,6 +120,14 @@ public final class StepRecords {
                 .findFirst();
     }
 
+    /** Returns the last record before which the executor of {@code dispatch} cannot have begun its claim. */
+    public Optional<Recorded<?>> findClaimStart(int dispatch) {
+        return Optional.<Recorded<?>>empty()
+                .or(() -> findEvent(
+                        BarrierReleased.class, release -> release.dispatches().contains(dispatch)))
+                .or(() -> findEvent(ClaimEntered.class, entry -> entry.dispatch() == dispatch));
+    }
+
     /** Lists the periods in which the harness could hold an executor of this step: its claims and its gate. */
     public List<Disturbance> listHolds() {
         return holds;
@@ -116,22 +139,22 @@ public final class StepRecords {
             findEvent(
                             GateEntered.class,
                             entry -> entry.executionId().equals(opening.event().executionId()))
-                    .ifPresent(entry -> holds.add(createHold(entry.event().sender(), entry, opening)));
+                    .ifPresent(entry ->
+                            holds.add(createHold(Kind.GATE_HOLD, entry.event().sender(), entry, opening)));
         }
         for (Recorded<ClaimReported> result : listEvents(ClaimReported.class)) {
             // Only a winner has a lease that can expire while its reply is held.
             if (result.event().won()) {
-                findEvent(
-                                ClaimEntered.class,
-                                entry -> entry.dispatch() == result.event().dispatch())
-                        .ifPresent(entry -> holds.add(createHold(entry.event().sender(), entry, result)));
+                findClaimStart(result.event().dispatch())
+                        .ifPresent(start -> holds.add(
+                                createHold(Kind.CLAIM_HOLD, result.event().sender(), start, result)));
             }
         }
         return holds;
     }
 
-    private static Disturbance createHold(Sender sender, Recorded<?> start, Recorded<?> end) {
-        return Disturbance.createConfirmed(Disturbance.Kind.HOLD, sender, end, start.timeNs(), end.timeNs());
+    private static Disturbance createHold(Kind kind, Sender sender, Recorded<?> start, Recorded<?> end) {
+        return Disturbance.createForRecord(kind, sender, end, start.timeNs(), end.timeNs());
     }
 
     /** Maps the id of each attempt that was not promptly acked to the wait for its ack. */
@@ -141,13 +164,11 @@ public final class StepRecords {
         Map<RecordId, Disturbance> anomalies = new HashMap<>();
         for (Recorded<AckAnomaly> record : listEvents(AckAnomaly.class)) {
             AckAnomaly anomaly = record.event();
-            Disturbance.Kind kind = anomaly.outcome() == AckOutcome.CONNECTION_CLOSED
-                    ? Disturbance.Kind.CLOSED_CONNECTION
-                    : Disturbance.Kind.LATE_ACK;
+            Kind kind = anomaly.outcome() == AckOutcome.CONNECTION_CLOSED ? Kind.CLOSED_CONNECTION : Kind.LATE_ACK;
             long startNs = attemptTimes.getOrDefault(anomaly.attempt(), record.timeNs());
             anomalies.put(
                     anomaly.attempt(),
-                    Disturbance.createConfirmed(kind, anomaly.sender(), record, startNs, record.timeNs()));
+                    Disturbance.createForRecord(kind, anomaly.sender(), record, startNs, record.timeNs()));
         }
         return anomalies;
     }

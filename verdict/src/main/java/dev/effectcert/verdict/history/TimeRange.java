@@ -9,7 +9,7 @@ public record TimeRange(long minNs, long maxNs) {
     /** Later than any record, and small enough that sums do not overflow. */
     public static final long INFINITY_NS = Long.MAX_VALUE / 8;
 
-    static final TimeRange UNBOUNDED = new TimeRange(-INFINITY_NS, INFINITY_NS);
+    public static final TimeRange UNBOUNDED = new TimeRange(-INFINITY_NS, INFINITY_NS);
 
     /** Returns the union of {@code ranges} as disjoint ranges, in order. Ranges that only touch stay separate. */
     public static List<TimeRange> mergeRanges(List<TimeRange> ranges) {
@@ -29,6 +29,17 @@ public record TimeRange(long minNs, long maxNs) {
 
     public boolean overlapsRange(TimeRange other) {
         return minNs <= other.maxNs && other.minNs <= maxNs;
+    }
+
+    public boolean containsTime(long timeNs) {
+        return minNs <= timeNs && timeNs <= maxNs;
+    }
+
+    /** Returns how much of this range the disjoint {@code ranges} cover. */
+    public long measureOverlapNs(List<TimeRange> ranges) {
+        return ranges.stream()
+                .mapToLong(range -> Math.max(0, intersectRange(range).getLengthNs()))
+                .sum();
     }
 
     public TimeRange addMargin(long marginNs) {

@@ -19,9 +19,11 @@ public final class FindingCollector {
     private final List<Finding> explainedRepeats = new ArrayList<>();
     private long findingCount;
     private long explainedRepeatCount;
+    private long avoidableRepeatCount;
 
     void addFinding(Finding finding) {
-        if (finding.reason() == Reason.EXPLAINED_REPEAT) {
+        if (finding.reason().isPermittedRepeat()) {
+            avoidableRepeatCount += finding.reason() == Reason.AVOIDABLE_REPEAT ? 1 : 0;
             if (explainedRepeatCount++ < MAX_EXPLAINED_REPEATS) {
                 explainedRepeats.add(finding);
             }
@@ -48,6 +50,10 @@ public final class FindingCollector {
 
     public long getExplainedRepeatCount() {
         return explainedRepeatCount;
+    }
+
+    public long getAvoidableRepeatCount() {
+        return avoidableRepeatCount;
     }
 
     RequirementResult createResult(Requirement requirement) {

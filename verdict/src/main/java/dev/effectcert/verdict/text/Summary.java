@@ -1,9 +1,12 @@
 package dev.effectcert.verdict.text;
 
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Verdict;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -15,20 +18,17 @@ public final class Summary {
 
     public static String summarizeResults(
             Outcome outcome,
-            Guarantee guarantee,
+            Manifest manifest,
             List<RequirementResult> results,
             Verdict.Counts counts,
-            long explainedRepeatCount) {
-        String prefix = outcome.getCode() + " (" + Messages.formatConstant(guarantee) + "): ";
+            Coverage coverage) {
+        String prefix = outcome.getCode() + " (" + describeGuarantee(manifest) + "): ";
         if (outcome == Outcome.PASS) {
-            String repeats = explainedRepeatCount == 0
-                    ? "no step was repeated"
-                    : "every repeat was explained (" + explainedRepeatCount + " steps)";
             return prefix
                     + String.format(
                             Locale.ROOT,
                             "%s in %,d effects and %,d proven races.",
-                            repeats,
+                            describeRepeats(coverage),
                             counts.effects(),
                             counts.provenRaces());
         }
@@ -36,5 +36,26 @@ public final class Summary {
         String description = cause.reason().getDescription();
         return prefix + cause.id().getCode() + " is " + cause.status().getCode() + ": "
                 + Character.toLowerCase(description.charAt(0)) + description.substring(1);
+    }
+
+    /** A step timeout weakens effectively-once, and adds to what at-most-once may abandon. */
+    private static String describeGuarantee(Manifest manifest) {
+        Duration stepTimeout = manifest.timings().stepTimeout();
+        String guarantee = Messages.formatConstant(manifest.guarantee());
+        if (stepTimeout == null || manifest.guarantee() == Guarantee.EXACTLY_ONCE) {
+            return guarantee;
+        }
+        return "%s, but a step that takes %s ms %s"
+                .formatted(
+                        guarantee,
+                        stepTimeout.toMillis(),
+                        manifest.guarantee() == Guarantee.AT_MOST_ONCE ? "may be abandoned" : "may run again");
+    }
+
+    private static String describeRepeats(Coverage coverage) {
+        return coverage.explainedRepeatCount() == 0
+                ? "no step was repeated"
+                : "every repeat was explained (%s steps, %s avoidable)"
+                        .formatted(coverage.explainedRepeatCount(), coverage.avoidableRepeatCount());
     }
 }

@@ -13,6 +13,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
@@ -22,9 +23,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class LossClassifierTest {
+class MissingEffectClassifierTest {
     private static StepScript scriptStep() {
-        return History.create(Guarantee.AT_MOST_ONCE).scriptLoadStep();
+        return History.create(Runs.createManifest(Guarantee.AT_MOST_ONCE, Runs.TAKEOVER_TIMEOUT))
+                .scriptLoadStep();
     }
 
     @ParameterizedTest
@@ -47,40 +49,63 @@ class LossClassifierTest {
     }
 
     @Test
-    void shouldAllowAnAbandonedStepThatAFaultOrHoldCouldHaveTouched() {
+    void shouldAllowAnAbandonedStepWhoseExecutorCanHaveCrashed() {
         scriptStep().injectFault(CRASH, REMOTE, 10, 3000).abandonStep(2500).assertReasons(NO_LOST_EFFECT);
-        scriptStep().holdAtGate(A, "first", 10, 510).abandonStep(2500).assertReasons(NO_LOST_EFFECT);
+        scriptStep()
+                .holdAtGate(A, "first", 5, 6)
+                .injectFault(CRASH, A, 10, 3000)
+                .abandonStep(2500)
+                .assertReasons(NO_LOST_EFFECT);
+    }
+
+    @Test
+    void shouldFailAnAbandonedStepWhoseKnownExecutorWasNotLost() {
+        scriptStep()
+                .holdAtGate(A, "first", 5, 2400)
+                .injectFault(CRASH, REMOTE, 10, 3000)
+                .abandonStep(2500)
+                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+    }
+
+    @Test
+    void shouldNotExcuseAnAbandonedStepByAnUnconfirmedFault() {
+        var script = scriptStep()
+                .injectFault(Fault.Kind.LOST_REPLY, REMOTE, 100, 3000)
+                .abandonStep(2500);
+        script.assertReasons(NO_LOST_EFFECT);
+        script.unconfirmFaults().assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
     }
 
     @ParameterizedTest
-    @CsvSource({"979, LOST_EFFECT", "980, UNDETERMINED_LOSS"})
-    void shouldFailAnUntouchedAbandonedStepOnlyIfNothingCouldHaveTimedOut(long completionMs, Reason expected) {
+    @CsvSource({"979", "9000"})
+    void shouldFailAnUntouchedAbandonedStepHoweverLongItTook(long completionMs) {
         scriptStep()
                 .holdAtGate(A, "first", 10, 20)
                 .abandonStep(completionMs)
-                .injectFault(CRASH, A, 1000, 3000)
-                .assertReasons(NO_LOST_EFFECT, expected);
+                .injectFault(CRASH, A, completionMs + 20, 12_000)
+                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
     }
 
     @Test
     void shouldNotExcuseAnAbandonedStepByACrashAfterTheNextEffect() {
-        abandonUntil(20).injectFault(CRASH, A, 1000, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
-        abandonUntil(20).injectFault(CRASH, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
+        abandonUntil(20).injectFault(CRASH, A, 1000, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        abandonUntil(50).injectFault(CRASH, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
     }
 
     @Test
     void shouldExcuseAnAbandonedStepByAPauseOfAnotherHostOnlyAfterATimeout() {
-        abandonUntil(979).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
-        abandonUntil(980).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
+        abandonUntil(900).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        abandonUntil(2000).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
     }
 
     @Test
-    void shouldExcuseAnAbandonedStepByARecentStallOfThePreviousSender() {
+    void shouldExcuseAnAbandonedStepByAStallThatHadAgedTheLease() {
         var script = abandonUntil(20);
         var owner =
                 new Sender(script.history.plan.getWorkflowOfStep(script.step).host(), 1);
 
-        script.stallHost(owner, -1400, -10).assertReasons(NO_LOST_EFFECT);
+        script.stallHost(owner, -1400, -10).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        script.stallHost(owner, -2000, -1400).assertReasons(NO_LOST_EFFECT);
     }
 
     /** The previous step's effect arrives at time 0. */
@@ -124,11 +149,14 @@ class LossClassifierTest {
     }
 
     @Test
-    void shouldNotFailAnAbandonedStepWhileAnyHostWasDisturbed() {
-        scriptStep().abandonStep(900).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+    void shouldBlockOnAnAbandonedStepWhoseLossIsOnlyPossible() {
         scriptStep()
-                .abandonStep(900)
-                .injectFault(PAUSE, REMOTE, 100, 200)
+                .abandonStep(2500)
+                .injectFault(PAUSE, REMOTE, 1000, 1100)
+                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        scriptStep()
+                .abandonStep(2500)
+                .injectFault(PAUSE, REMOTE, 1000, 1400)
                 .assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
     }
 

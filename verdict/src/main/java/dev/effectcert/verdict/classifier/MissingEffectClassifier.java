@@ -1,0 +1,110 @@
+package dev.effectcert.verdict.classifier;
+
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.classifier.ownership.Certainty;
+import dev.effectcert.verdict.classifier.ownership.EngineTimeouts;
+import dev.effectcert.verdict.classifier.ownership.OwnershipModel;
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepRecords;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Decides what a missing effect in a completed workflow means. The judging thread owns it. */
+public final class MissingEffectClassifier {
+    private final RunHistory history;
+    private final OwnershipModel model;
+    private final Reason provenReason;
+    private final BitSet abandonedSteps = new BitSet();
+    private final BitSet requiredSteps = new BitSet();
+    private final Map<Integer, StepRecords> recordsByStep = new HashMap<>();
+
+    /**
+     * Creates the classifier.
+     *
+     * @param isDrained whether the run ended with a full quiet window. An engine may report completion before it empties
+     *     its outbox, so only then is an effect proven lost
+     */
+    public MissingEffectClassifier(RunHistory history, boolean isDrained) {
+        this.history = history;
+        model = new OwnershipModel(history, EngineTimeouts.fromPlan(history.plan()), false);
+        provenReason = isDrained ? Reason.LOST_EFFECT : Reason.UNDETERMINED_LOSS;
+        int stepCount = history.plan().getStepCount();
+        if (history.run().manifest().guarantee() == Guarantee.AT_MOST_ONCE) {
+            history.log().listEvents(WorkflowCompleted.class).stream()
+                    .flatMap(completion -> completion.event().abandonedSteps().stream())
+                    .filter(step -> step >= 0 && step < stepCount)
+                    .forEach(abandonedSteps::set);
+        }
+        abandonedSteps.stream()
+                .forEach(step -> requiredSteps.set(Math.max(0, step - 1), Math.min(stepCount, step + 2)));
+    }
+
+    /** Returns the abandoned steps and their neighbors, all of which {@link #addStep} must see. */
+    public BitSet getRequiredSteps() {
+        return requiredSteps;
+    }
+
+    public void addStep(StepRecords step) {
+        if (requiredSteps.get(step.getStep())) {
+            recordsByStep.put(step.getStep(), step);
+        }
+    }
+
+    /** Returns a finding if {@code step} has no effect, and the guarantee does not allow that. */
+    public Optional<Finding> classifyStep(int step) {
+        if (history.steps().isDelivered(step)) {
+            return Optional.empty();
+        }
+        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step);
+        Recorded<WorkflowSubmitted> submission =
+                history.log().findSubmission(workflow).orElse(null);
+        Recorded<WorkflowCompleted> completion =
+                history.log().findCompletion(workflow).orElse(null);
+        if (submission == null || completion == null) {
+            return Optional.empty();
+        }
+        List<RecordId> records = List.of(submission.id(), completion.id());
+        if (!abandonedSteps.get(step)) {
+            return Optional.of(Finding.createForStep(
+                    provenReason,
+                    step,
+                    "has no effect, but workflow " + workflow.index() + " was reported complete",
+                    records));
+        }
+        Recorded<?> opening = findFirstAttempt(workflow, abandonedSteps.previousClearBit(step))
+                .orElse(submission);
+        Recorded<?> end = findFirstAttempt(workflow, abandonedSteps.nextClearBit(step))
+                .filter(next -> !history.clocks().isBefore(next, opening))
+                .orElse(completion);
+        Predicate<Certainty> hasLoss = certainty ->
+                model.matchAbandonment(Objects.requireNonNull(recordsByStep.get(step)), opening, end, certainty);
+        if (hasLoss.test(Certainty.PROVEN)) {
+            return Optional.empty();
+        }
+        return Optional.of(Finding.createForStep(
+                hasLoss.test(Certainty.POSSIBLE) ? Reason.UNDETERMINED_LOSS : provenReason,
+                step,
+                "was abandoned without an effect, and no execution of it is known to have been lost",
+                records));
+    }
+
+    /** In a branched workflow, adjacent steps need not run in order. */
+    private Optional<Recorded<?>> findFirstAttempt(PlannedWorkflow workflow, int step) {
+        return Optional.ofNullable(recordsByStep.get(step))
+                .filter(_ -> !workflow.branched()
+                        && history.plan().getWorkflowOfStep(step).equals(workflow))
+                .flatMap(records -> records.getAttempts().stream().findFirst());
+    }
+}

@@ -1,0 +1,50 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import dev.effectcert.plan.Plan;
+import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.verdict.history.TimeRange;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The least time that each declared timeout takes on an agent's clock. One that is not declared is infinite.
+ *
+ * @param stallNs a shorter stall or late ack leaves no record
+ */
+public record EngineTimeouts(long takeoverNs, long ackNs, long stepNs, long recoveryNs, long stallNs) {
+    /** An engine's timers round, and its clocks drift, so a timeout may end early by 1 part in this many. */
+    private static final long TOLERANCE_DIVISOR = 50;
+
+    public static EngineTimeouts fromPlan(Plan plan) {
+        Timings timings = plan.getManifest().timings();
+        return new EngineTimeouts(
+                applyTolerance(timings.takeoverTimeout()),
+                applyTolerance(timings.ackTimeout()),
+                applyTolerance(timings.stepTimeout()),
+                timings.recoveryDeadline().toNanos(),
+                plan.getStallThreshold().toNanos());
+    }
+
+    private static long applyTolerance(@Nullable Duration timeout) {
+        return timeout == null
+                ? TimeRange.INFINITY_NS
+                : Math.min(
+                        TimeRange.INFINITY_NS,
+                        TimeUnit.NANOSECONDS.convert(timeout.minus(timeout.dividedBy(TOLERANCE_DIVISOR))));
+    }
+
+    /** Returns these timeouts with the shortest {@code stepTimeout} that the manifest could declare. */
+    public EngineTimeouts withShortestStepTimeout() {
+        return new EngineTimeouts(takeoverNs, ackNs, takeoverNs, recoveryNs, stallNs);
+    }
+
+    boolean hasTakeover() {
+        return takeoverNs < TimeRange.INFINITY_NS;
+    }
+
+    /** Returns the time that a healthy executor has to record a step's completion. */
+    long getSettlementNs() {
+        return hasTakeover() ? takeoverNs : recoveryNs;
+    }
+}

@@ -1,0 +1,56 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import dev.effectcert.verdict.history.Disturbance;
+import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.history.TimeRange;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** An attempt of the execution lost its connection, or its sender can have timed out on the ack. */
+final class FailedAttemptRule implements LossRule {
+    @Override
+    public Stream<Loss> streamLosses(Handover handover) {
+        Stream<Loss> anomalies = handover.owner()
+                .streamDisturbances(Kind.LATE_ACK, Kind.CLOSED_CONNECTION)
+                .filter(anomaly -> anomaly.kind() == Kind.CLOSED_CONNECTION
+                        || anomaly.period().getLengthNs()
+                                >= handover.certainty()
+                                        .computeMinimumInterruptionNs(
+                                                handover.timeouts().ackNs()))
+                .map(anomaly -> Loss.createRecurring(
+                        Loss.Type.FAILED_ATTEMPT,
+                        Math.max(handover.claimNs(), findFailureNs(handover, anomaly)),
+                        anomaly));
+        return Stream.concat(anomalies, findUnseenTimeout(handover).stream());
+    }
+
+    private static long findFailureNs(Handover handover, Disturbance anomaly) {
+        EngineTimeouts timeouts = handover.timeouts();
+        TimeRange wait = anomaly.period();
+        // The sender's timer may have started a little before the gateway read the attempt.
+        long marginNs = handover.certainty() == Certainty.POSSIBLE ? timeouts.stallNs() : 0;
+        long timeoutNs = Math.max(wait.minNs() - marginNs, handover.claimNs()) + timeouts.ackNs();
+        if (anomaly.kind() == Kind.LATE_ACK) {
+            return timeoutNs;
+        }
+        // The gateway may notice a closed connection only when it has the ack to send.
+        return handover.certainty() == Certainty.POSSIBLE
+                ? wait.minNs()
+                : Math.min(timeoutNs, Math.max(wait.minNs(), wait.maxNs() - timeouts.stallNs()));
+    }
+
+    /** A sender that is suspended or cut off near an attempt can time out although the gateway answered promptly. */
+    private static Optional<Loss> findUnseenTimeout(Handover handover) {
+        Ownership owner = handover.owner();
+        long ackNs = handover.timeouts().ackNs();
+        List<Disturbance> causes = owner.streamDisturbances(Kind.PAUSE, Kind.WITNESS_PARTITION, Kind.STALL)
+                .filter(cause -> owner.attemptTimesNs().isEmpty()
+                        || owner.attemptTimesNs().stream()
+                                .anyMatch(cause.period().addMargin(ackNs)::containsTime))
+                .toList();
+        return new Interruptions(causes, ackNs, handover.certainty())
+                .findExpiry(handover.claimNs() + ackNs)
+                .map(expiry -> Loss.createRecurring(Loss.Type.FAILED_ATTEMPT, expiry.timeNs(), expiry.cause()));
+    }
+}

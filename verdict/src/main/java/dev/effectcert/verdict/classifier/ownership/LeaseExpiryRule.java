@@ -1,0 +1,73 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import dev.effectcert.verdict.history.Disturbance;
+import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.history.TimeRange;
+import java.util.stream.Stream;
+
+/** The executor was paused, cut off, starved or kept waiting by its store for long enough to miss its renewals. */
+final class LeaseExpiryRule implements LossRule {
+    @Override
+    public Stream<Loss> streamLosses(Handover handover) {
+        if (!handover.timeouts().hasTakeover()) {
+            return Stream.empty();
+        }
+        long takeoverNs = handover.timeouts().takeoverNs();
+        Interruptions interruptions =
+                new Interruptions(streamInterruptions(handover.owner()).toList(), takeoverNs, handover.certainty());
+        Stream<Loss> ofNewLease = interruptions
+                .findExpiry(handover.claimNs() + takeoverNs)
+                .map(expiry -> Loss.createRecurring(Loss.Type.LEASE_EXPIRY, expiry.timeNs(), expiry.cause()))
+                .stream();
+        Stream<Loss> ofAgedLease = interruptions
+                .findExpiry(findEarliestTakeoverNs(handover))
+                .filter(expiry ->
+                        handover.certainty() == Certainty.POSSIBLE || wasJustInterrupted(handover, expiry.timeNs()))
+                .map(expiry -> Loss.createSingleUse(Loss.Type.LEASE_EXPIRY, expiry.timeNs(), expiry.cause()))
+                .stream();
+        return Stream.concat(ofNewLease, ofAgedLease);
+    }
+
+    /**
+     * A lease that covers a host or a workflow ages in an interruption before the claim, and so can expire just after
+     * it. That excuses no step that a displaced owner went on to: it needs a claim of its own, while it was running.
+     */
+    static long findEarliestTakeoverNs(Handover handover) {
+        Ownership owner = handover.owner();
+        long claimNs = handover.claimNs();
+        EngineTimeouts timeouts = handover.timeouts();
+        TimeRange lastLease = new TimeRange(claimNs - timeouts.takeoverNs(), claimNs);
+        // A measured interruption may have begun with delays that were too short to record.
+        long marginNs = handover.certainty() == Certainty.POSSIBLE ? timeouts.stallNs() : 0;
+        long renewalNs = streamInterruptions(owner)
+                .filter(interruption -> interruption.kind() != Kind.UNMEASURED_SERVICE)
+                .filter(interruption -> interruption.period().overlapsRange(lastLease))
+                .mapToLong(interruption -> interruption.period().minNs() - marginNs)
+                .reduce(claimNs, Math::min);
+        // A fault's end is recorded only after a health check.
+        long runningNs = owner.streamDisturbances(Kind.PAUSE, Kind.LINK_PARTITION)
+                .filter(fault -> fault.period().containsTime(claimNs))
+                .mapToLong(fault -> Math.min(fault.period().maxNs() - timeouts.stallNs(), owner.startNs()))
+                .reduce(Math.max(claimNs, owner.dependencyNs()), Math::max);
+        return Math.min(claimNs + timeouts.takeoverNs(), Math.max(runningNs, renewalNs + timeouts.takeoverNs()));
+    }
+
+    /** A host that has been running for longer has probably renewed its lease. */
+    private static boolean wasJustInterrupted(Handover handover, long timeNs) {
+        TimeRange recent = new TimeRange(timeNs - handover.timeouts().stallNs(), timeNs);
+        return streamInterruptions(handover.owner())
+                .anyMatch(interruption -> interruption.period().overlapsRange(recent));
+    }
+
+    private static Stream<Disturbance> streamInterruptions(Ownership owner) {
+        return owner.streamDisturbances(
+                Kind.PAUSE,
+                Kind.LINK_PARTITION,
+                Kind.SERVICE_OUTAGE,
+                Kind.STALL,
+                Kind.CLAIM_HOLD,
+                Kind.SERVICE_DELAY,
+                Kind.SUSPECTED_SERVICE_DELAY,
+                Kind.UNMEASURED_SERVICE);
+    }
+}

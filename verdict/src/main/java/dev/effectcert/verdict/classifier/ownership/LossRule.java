@@ -1,0 +1,19 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One way in which a correct engine loses an execution. */
+interface LossRule {
+    List<LossRule> ALL = List.of(
+            new ExitRule(),
+            new StopRule(),
+            new LeaseExpiryRule(),
+            new StepTimeoutRule(),
+            new FailedAttemptRule(),
+            new BrokenLinkRule(),
+            new StoreTimeoutRule());
+
+    /** Streams the losses from the owner's claim on. The caller drops those after the deadline or the settlement. */
+    Stream<Loss> streamLosses(Handover handover);
+}

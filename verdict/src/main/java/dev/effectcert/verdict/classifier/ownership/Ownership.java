@@ -1,0 +1,68 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.verdict.history.Disturbance;
+import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.TimeRange;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What the evidence shows of one executor's ownership of a step. Times are on the clock of {@code agent}.
+ *
+ * @param start the execution's first record or, if it left none, the record that shows the step abandoned
+ * @param earliestClaimNs the executor cannot have had the step before this
+ * @param dependencyNs when the executor itself first sent a step on which this one depends, if it did before {@code
+ *     startNs}; otherwise {@code earliestClaimNs}
+ * @param exitNs the executor was gone by this time
+ * @param completionNs when the workflow was reported complete
+ * @param dependentNs when a dependent step began
+ * @param attemptTimesNs ascending; empty for an abandoned step
+ * @param disturbances all that touched the executor, its agent, the services or the execution's acks
+ */
+record Ownership(
+        Sender executor,
+        int agent,
+        Recorded<?> start,
+        long startNs,
+        long earliestClaimNs,
+        long dependencyNs,
+        long exitNs,
+        long completionNs,
+        long dependentNs,
+        List<Long> attemptTimesNs,
+        List<Disturbance> disturbances) {
+
+    Stream<Disturbance> streamDisturbances(Kind... kinds) {
+        return disturbances.stream().filter(disturbance -> List.of(kinds).contains(disturbance.kind()));
+    }
+
+    /** Returns the end of the first undisturbed {@code durationNs} after the last attempt, or infinity. */
+    long findHealthyPeriodEndNs(long durationNs) {
+        return attemptTimesNs.isEmpty()
+                ? TimeRange.INFINITY_NS
+                : listHealthyPeriods(attemptTimesNs.getLast(), TimeRange.INFINITY_NS).stream()
+                        .filter(period -> period.getLengthNs() >= durationNs)
+                        .mapToLong(period -> period.minNs() + durationNs)
+                        .findFirst()
+                        .orElse(TimeRange.INFINITY_NS);
+    }
+
+    /** Returns when the step was settled. A dependent step alone proves nothing, since the body may have enqueued it. */
+    long findSettlementNs(EngineTimeouts timeouts) {
+        return Math.min(completionNs, Math.max(dependentNs, findHealthyPeriodEndNs(timeouts.getSettlementNs())));
+    }
+
+    /** Returns how long the executor was undisturbed between the workflow's completion and the execution's start. */
+    long measureLatenessNs() {
+        return listHealthyPeriods(completionNs, startNs).stream()
+                .mapToLong(TimeRange::getLengthNs)
+                .sum();
+    }
+
+    private List<TimeRange> listHealthyPeriods(long fromNs, long toNs) {
+        return new TimeRange(fromNs, toNs)
+                .subtractRanges(disturbances.stream().map(Disturbance::period).toList());
+    }
+}

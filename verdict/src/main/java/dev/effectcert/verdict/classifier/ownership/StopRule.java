@@ -1,0 +1,16 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import dev.effectcert.verdict.history.Disturbance.Kind;
+import java.util.stream.Stream;
+
+/** A draining executor may give up a step that it has sent or will never send, but not one that it goes on to send. */
+final class StopRule implements LossRule {
+    @Override
+    public Stream<Loss> streamLosses(Handover handover) {
+        long sentNs = handover.owner().attemptTimesNs().stream().findFirst().orElse(handover.claimNs());
+        return handover.owner()
+                .streamDisturbances(Kind.STOP)
+                .map(stop -> Loss.createSingleUse(
+                        Loss.Type.STOP, Math.max(stop.period().minNs(), Math.max(sentNs, handover.claimNs())), stop));
+    }
+}

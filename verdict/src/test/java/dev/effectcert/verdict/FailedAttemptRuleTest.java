@@ -1,0 +1,67 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.plan.Fault.Kind.WITHHELD_ACK;
+import static dev.effectcert.plan.Partition.Target.WITNESS;
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
+import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
+import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
+import static dev.effectcert.verdict.RepeatScripts.scriptStep;
+
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FailedAttemptRuleTest {
+    @ParameterizedTest
+    @CsvSource({
+        "LATE, 1500, 979, UNJUSTIFIED_REPEAT",
+        "LATE, 1500, 990, AVOIDABLE_REPEAT",
+        "WITHHELD, 1500, 1100, AVOIDABLE_REPEAT",
+        "CONNECTION_CLOSED, 60, 50, AVOIDABLE_REPEAT",
+        "CONNECTION_CLOSED, 1500, 50, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainARepeatByAnAttemptThatHadFailed(AckOutcome outcome, long endMs, long repeatMs, Reason expected) {
+        scriptRepeat(repeatMs).delayAck(A, outcome, 10, endMs).assertRepeat(expected);
+    }
+
+    @Test
+    void shouldNotExplainARepeatByItsOwnLateAckOrAnotherStepsWithheldOne() {
+        scriptRepeat(2500).delayAck(B, AckOutcome.LATE, 2500, 5000).assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptRepeat(1500).injectFault(WITHHELD_ACK, A, 5, 3000).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatByAnAckThatTheSenderCouldNotRead() {
+        scriptRepeat(1100).stallHost(A, 11, 1050).assertRepeat(AVOIDABLE_REPEAT);
+        scriptRepeat(1100).partitionHost(A, WITNESS, 11, 1050).assertRepeat(AVOIDABLE_REPEAT);
+        scriptRepeat(1100).addEvent(1050, new AgentStalled(1_000_000_000)).assertRepeat(AVOIDABLE_REPEAT);
+        scriptRepeat(1100).partitionHost(A, WITNESS, 11, 100).assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptRepeat(900).partitionHost(A, WITNESS, 11, 1050).assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptRepeat(4000).partitionHost(A, WITNESS, 1200, 3900).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldNotExplainARepeatThatBeganBeforeTheAttemptTimedOut() {
+        var script = scriptStep()
+                .sendEffect(A, "first", 10)
+                .partitionHost(A, WITNESS, 11, 3000)
+                .delayAck(A, AckOutcome.LATE, 10, 3000)
+                .sendEffect(A, "third", 1020);
+        script.assertRepeat(AVOIDABLE_REPEAT);
+        script.sendEffect(B, "second", 63).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, AVOIDABLE_REPEAT", "5, UNJUSTIFIED_REPEAT"})
+    void shouldExplainOneRepeatForEachTimeoutOfAPartition(int executionCount, Reason expected) {
+        var script = scriptStep().partitionHost(A, WITNESS, 5, 2500);
+        for (int index = 0; index < executionCount; index++) {
+            script.sendEffect(A, "execution" + index, 2500 + index);
+        }
+        script.assertRepeat(expected);
+    }
+}

@@ -1,0 +1,155 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.plan.Fault.Kind.PAUSE;
+import static dev.effectcert.plan.Partition.Target.SERVICES;
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.History.C;
+import static dev.effectcert.verdict.History.SEAL_MS;
+import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
+import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
+import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
+import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
+import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
+import static dev.effectcert.verdict.RepeatScripts.scriptStep;
+
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LeaseExpiryRuleTest {
+    @ParameterizedTest
+    @CsvSource({"50", "2500", "9000"})
+    void shouldFailARepeatOfAHealthyOwnerHoweverLate(long repeatMs) {
+        scriptRepeat(repeatMs).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1959, UNJUSTIFIED_REPEAT", "1960, EXPLAINED_REPEAT"})
+    void shouldExplainATakeoverDuringAPartitionOnlyOnceTheLeaseHasExpired(long repeatMs, Reason expected) {
+        scriptRepeat(repeatMs).partitionHost(A, SERVICES, 11, 3000).assertRepeat(expected);
+    }
+
+    @Test
+    void shouldNotExplainARepeatByAShortPause() {
+        scriptStep()
+                .injectFault(PAUSE, B, 100, 101)
+                .sendEffect(A, "first", 2500)
+                .sendEffect(B, "second", 2501)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldSumTheInterruptionsWithinOneLeaseOnlyOnce() {
+        var script = scriptRepeat(4000).delayService(A, "renew", 1500, 1900, 200);
+        script.assertRepeat(UNJUSTIFIED_REPEAT);
+        script.stallHost(A, 1600, 2200).delayService(A, "poll", 1500, 2200, 200).assertRepeat(UNDETERMINED_REPEAT);
+        script.delayService(A, "renew", 2500, 2780, 200).assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldNotSumInterruptionsThatAreLeasesApart() {
+        var script = scriptRepeat(9900);
+        for (long startMs = 100; startMs < 9000; startMs += 2500) {
+            script.delayService(A, "renew", startMs, startMs + 400, 400);
+        }
+        script.assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldCountOnlyTheOwnersDelaysBeforeTheRepeat() {
+        scriptRepeat(2500).delayService(B, "renew", 100, 2400, 400).assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptRepeat(2500).stallHost(A, 2400, 9000).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, EXPLAINED_REPEAT", "3000, UNDETERMINED_REPEAT", "6000, UNJUSTIFIED_REPEAT"})
+    void shouldNotCountTheWaitsOfARequestThatAlsoWaitsInTheQuietWindow(long quietWaitMs, Reason expected) {
+        scriptRepeat(2500)
+                .delayService(A, "poll", 0, 2500, 2500)
+                .delayService(C, "poll", SEAL_MS - 1 - quietWaitMs, SEAL_MS - 1, quietWaitMs)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldBlockIfOnlyAStatusRequestShowsASlowStore() {
+        scriptRepeat(2500).addEvent(2400, new StatusDelayed(A, 2_000_000_000)).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1959, UNJUSTIFIED_REPEAT", "1960, UNDETERMINED_REPEAT"})
+    void shouldNotRuleOutAnExpiryIfServiceLatencyWasNotMeasured(long repeatMs, Reason expected) {
+        var script = scriptRepeat(repeatMs);
+        script.history.removeEvents(ServiceLatencyMonitored.class, _ -> true);
+        script.assertRepeat(expected);
+    }
+
+    @Test
+    void shouldExplainAWorkflowLeaseThatASlowStoreExpiredInMidStep() {
+        scriptRepeat(50).delayService(A, "renew", -2000, 5, 1300).assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-5000, -5, EXPLAINED_REPEAT",
+        "-5000, -900, UNDETERMINED_REPEAT",
+        "-5000, -2000, UNJUSTIFIED_REPEAT",
+        "-1500, -5, UNDETERMINED_REPEAT",
+        "-100, -5, UNJUSTIFIED_REPEAT"
+    })
+    void shouldExplainAClaimUnderAHostLeaseThatAPauseHadAged(long startMs, long endMs, Reason expected) {
+        scriptRepeat(50).injectFault(PAUSE, A, startMs, endMs).assertRepeat(expected);
+    }
+
+    @Test
+    void shouldExplainADisplacedOwnerThatFinishesItsStepAfterCompletion() {
+        scriptStep()
+                .injectFault(PAUSE, A, 5, 9000)
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .sendEffect(A, "first", 9001)
+                .assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldFailADisplacedOwnerThatStartsAnotherStep() {
+        // The step became claimable during the pause. Its successor ran it just before the pause ended.
+        scriptStep()
+                .injectFault(PAUSE, A, -2500, 100)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(B, "first", 10)
+                .sendNeighbor(-1, A, 110)
+                .sendEffect(A, "second", 120)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptStep()
+                .injectFault(PAUSE, A, -2500, 1000)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(B, "first", 10)
+                .sendEffect(A, "second", 1010)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainAStepThatAPausedHostsPendingPollHadClaimed() {
+        scriptStep()
+                .injectFault(PAUSE, A, -2500, 4000)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(B, "second", 2100)
+                .sendNeighbor(-1, A, 4010)
+                .sendEffect(A, "first", 4020)
+                .assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, EXPLAINED_REPEAT", "false, UNJUSTIFIED_REPEAT"})
+    void shouldExplainARepeatByAWinningReplyThatTheHarnessHeld(boolean won, Reason expected) {
+        scriptScenario()
+                .claimStep(A, won, 0, 4000)
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .sendEffect(A, "first", 4010)
+                .assertRepeat(expected);
+    }
+}

@@ -1,0 +1,155 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.plan.Fault.Kind.CRASH;
+import static dev.effectcert.plan.Fault.Kind.PAUSE;
+import static dev.effectcert.plan.Partition.Target.WITNESS;
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.History.C;
+import static dev.effectcert.verdict.History.RESTARTED_A;
+import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
+import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
+import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
+import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
+import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
+import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
+import static dev.effectcert.verdict.RepeatScripts.scriptStep;
+
+import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.plan.Scenario;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How losses are matched to repeats: each once, in order, and only until the step is settled. */
+class LossMatcherTest {
+    @Test
+    void shouldNeedALossOfEachExecutionButTheLast() {
+        var script = scriptRepeat(2100).injectFault(CRASH, A, 20, 9000).sendEffect(C, "third", 4200);
+        script.assertRepeat(UNJUSTIFIED_REPEAT);
+        script.injectFault(CRASH, B, 2110, 9000).assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldNotExplainManyRerunsOfAHostByOneLongPause() {
+        var script = scriptStep()
+                .sendEffect(A, "first", 10)
+                .injectFault(PAUSE, A, 20, 9000)
+                .sendEffect(A, "second", 9010);
+        script.assertRepeat(EXPLAINED_REPEAT);
+        script.sendEffect(A, "third", 9020).sendEffect(A, "fourth", 9030).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldNotCountALossAfterTheWorkflowWasReportedComplete() {
+        scriptRepeat(9000).crashServices(5000, 6000).assertRepeat(EXPLAINED_REPEAT);
+        scriptRepeat(9000).crashServices(5000, 6000).completeWorkflow(100).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1969, 20, EXPLAINED_REPEAT", "1971, 20, UNJUSTIFIED_REPEAT", "1971, 2000, EXPLAINED_REPEAT"})
+    void shouldSettleAStepWhoseExecutorStayedHealthyAndWhoseDependentBegan(
+            long crashMs, long dependentMs, Reason expected) {
+        scriptScenario()
+                .sendEffect(A, "first", 10)
+                .sendNeighbor(1, A, dependentMs)
+                .injectFault(CRASH, A, crashMs, 9000)
+                .sendEffect(B, "second", 4000)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3500, EXPLAINED_REPEAT", "3501, UNDETERMINED_REPEAT", "13001, UNJUSTIFIED_REPEAT"})
+    void shouldNotExplainByAnEarlierCrashARepeatLongAfterCompletion(long repeatMs, Reason expected) {
+        scriptRepeat(repeatMs)
+                .injectFault(CRASH, A, 20, 2000)
+                .completeWorkflow(3000)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldFailAClaimThatBeganAfterCompletion() {
+        Supplier<StepScript> lateRepeat = () -> scriptScenario()
+                .sendEffect(A, "first", 10)
+                .injectFault(CRASH, A, 20, 2000)
+                .completeWorkflow(5000)
+                .sendEffect(B, "second", 5200);
+        lateRepeat.get().claimStep(B, true, 5010, 5100).assertRepeat(UNJUSTIFIED_REPEAT);
+        lateRepeat.get().claimStep(B, false, 5010, 5100).assertRepeat(EXPLAINED_REPEAT);
+        lateRepeat.get().claimStep(C, true, 5010, 5100).assertRepeat(EXPLAINED_REPEAT);
+        lateRepeat.get().claimStep(B, true, 5300, 5400).assertRepeat(EXPLAINED_REPEAT);
+        var parked = lateRepeat.get().claimStep(B, true, 4900, 5100);
+        parked.addEvent(5005, new BarrierReleased(parked.step, 0, List.of(2), false))
+                .assertRepeat(EXPLAINED_REPEAT);
+        parked.addEvent(5010, new BarrierReleased(parked.step, 0, List.of(1), false))
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldNotBoundAClaimByADependencyThatWasDeliveredLater() {
+        scriptStep()
+                .sendEffect(A, "first", -2500)
+                .injectFault(CRASH, A, -2400, -100)
+                .addEvent(-2390, new HostExited(A, 137, true))
+                .sendEffect(B, "second", 10)
+                .assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    private static StepScript restartOwner(StepScript script) {
+        return script.injectFault(CRASH, A, 20, 3000)
+                .addEvent(25, new HostExited(A, 137, true))
+                .addEvent(2800, new HostStarting(RESTARTED_A))
+                .sendEffect(B, "second", 2100)
+                .sendEffect(RESTARTED_A, "first", 3010);
+    }
+
+    @Test
+    void shouldAttributeADeliveryToTheIncarnationThatCanHaveSavedIt() {
+        restartOwner(scriptStep()).assertRepeat(EXPLAINED_REPEAT);
+        restartOwner(scriptScenario())
+                .holdAtGate(RESTARTED_A, "first", 3005, 3005)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldBlockIfTheSavedDeliveryCanHavePrecededItsDependency() {
+        var script = restartOwner(scriptStep()).sendNeighbor(-1, B, 2090);
+        script.assertRepeat(UNJUSTIFIED_REPEAT);
+        script.sendNeighbor(-1, RESTARTED_A, 3005).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldLookForTheExecutorOnAnyHostOnlyIfTheEngineRelaysDeliveries() {
+        var script = scriptRepeat(2100).injectFault(CRASH, C, 20, 9000);
+        script.assertRepeat(UNJUSTIFIED_REPEAT);
+
+        var relayed = script.history.scriptScenario(Scenario.Kind.SLOW_STEP);
+        relayed.holdAtGate(A, "first", -9000, -8000).sendEffect(B, "first", -7000);
+        script.assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldMatchALongChainOfLosses() {
+        var script = scriptStep();
+        for (long timeMs = 1; timeMs <= 100; timeMs++) {
+            script.sendEffect(A, "execution" + timeMs, timeMs)
+                    .delayAck(A, AckOutcome.CONNECTION_CLOSED, timeMs, timeMs);
+        }
+        script.assertRepeat(AVOIDABLE_REPEAT);
+    }
+
+    @Test
+    void shouldBlockIfTheSearchIsCutShort() {
+        // Any of the executions can have timed out, but the partition is too short for all of them.
+        var script = scriptStep().partitionHost(A, WITNESS, 5, 12_000);
+        for (int index = 0; index < 20; index++) {
+            script.sendEffect(A, "execution" + index, 12_000 + index);
+        }
+        script.assertRepeat(UNDETERMINED_REPEAT);
+    }
+}

@@ -1,0 +1,104 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.plan.Fault.Kind.CRASH;
+import static dev.effectcert.plan.Fault.Kind.LOST_REPLY;
+import static dev.effectcert.plan.Partition.Target.SERVICES;
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.History.C;
+import static dev.effectcert.verdict.History.REMOTE;
+import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
+import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
+import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
+import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
+import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
+import static dev.effectcert.verdict.RepeatScripts.scriptStep;
+import static dev.effectcert.verdict.RepeatScripts.scriptWithoutTakeover;
+
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.protocol.manifest.Guarantee;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A broken link to the store, a crash of it, and a request that it left unanswered. */
+class StoreLinkRulesTest {
+    @Test
+    void shouldExplainOneRepeatByAConfirmedLostReply() {
+        var script = scriptRepeat(50).injectFault(LOST_REPLY, A, 20, 3000);
+        script.assertRepeat(AVOIDABLE_REPEAT);
+        script.sendEffect(A, "third", 30).assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptRepeat(50).injectFault(LOST_REPLY, A, 20, 3000).unconfirmFaults().assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatOnAnyAgentByAServiceExit() {
+        scriptStep()
+                .sendEffect(REMOTE, "first", 100)
+                .addEvent(200, new ServiceExited("store", 1))
+                .sendEffect(REMOTE, "second", 300)
+                .assertRepeat(AVOIDABLE_REPEAT);
+    }
+
+    @Test
+    void shouldEndAServiceOutageWhenThatServiceIsReadyAgain() {
+        var script = scriptRepeat(50)
+                .addEvent(-9000, new ServiceReady("store"))
+                .addEvent(-5000, new ServiceExited("store", 1))
+                .addEvent(-4000, new ServiceReady("cache"));
+        script.assertRepeat(EXPLAINED_REPEAT);
+        script.addEvent(-3000, new ServiceReady("store")).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldFailTwoSuccessorsOfAnOwnerThatCrashedWithTheServices() {
+        var script = scriptRepeat(2105).injectFault(CRASH, A, 20, 9000).crashServices(20, 500);
+        script.assertRepeat(EXPLAINED_REPEAT);
+        script.sendEffect(C, "third", 2106).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatOfEachExecutionThatSentDuringAnOutage() {
+        scriptStep()
+                .crashServices(20, 900)
+                .sendEffect(A, "first", 10)
+                .sendEffect(A, "second", 300)
+                .sendEffect(A, "third", 600)
+                .assertRepeat(AVOIDABLE_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARerunAfterACommitThatTimedOutWithoutTakeover() {
+        scriptWithoutTakeover()
+                .sendEffect(A, "first", 10)
+                .partitionHost(A, SERVICES, 11, 1511)
+                .sendEffect(A, "second", 1600)
+                .assertRepeat(AVOIDABLE_REPEAT);
+        scriptWithoutTakeover()
+                .sendEffect(A, "first", 10)
+                .partitionHost(A, SERVICES, 11, 400)
+                .sendEffect(A, "second", 1600)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"499, UNJUSTIFIED_REPEAT", "600, AVOIDABLE_REPEAT"})
+    void shouldExplainARerunOnlyByASingleLongWaitForTheStore(long longestWaitMs, Reason expected) {
+        scriptWithoutTakeover()
+                .sendEffect(A, "first", 10)
+                .delayService(A, "commit", 11, 1511, longestWaitMs)
+                .sendEffect(A, "second", 1600)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldBlockIfOnlyAPeersCrashCanHaveBrokenALink() {
+        History.create(Guarantee.EFFECTIVELY_ONCE)
+                .scriptLoadStep()
+                .sendEffect(A, "first", 10)
+                .injectFault(CRASH, C, 20, 3000)
+                .sendEffect(B, "second", 50)
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+}
