@@ -48,6 +48,8 @@ engines:
   - {engine: "reference:serial-executors", outcome: blocked, requirement: race-proven, reason: no-overlap}
   - {engine: "reference:fake-probe", outcome: blocked, requirement: race-proven, reason: claim-not-observed}
   - {engine: "reference:no-gate", outcome: blocked, requirement: single-effect, reason: scenario-not-staged}
+  - {engine: "reference:undeclared-takeover", outcome: blocked, requirement: crash-recovery, reason: undeclared-takeover}
+  - {engine: "reference:derived-execution-id", outcome: blocked, requirement: stable-identity, reason: execution-id-reused}
   - {engine: "reference:unmodified", outcome: pass}
   - {engine: "reference:aggressive-retry", outcome: pass}
   - {engine: "reference:intermittent-gate", outcome: pass}

@@ -1,0 +1,11 @@
+# The reference engine, with a manifest that omits takeoverTimeout.
+name: undeclared-takeover
+guarantee: exactly-once
+files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
+capabilities: [parallel-branches]
+timings: {recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost]
+  executors: 16
+services:
+  - {name: store, command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@store.args"], claimLink: true}
