@@ -7,7 +7,6 @@ import dev.effectcert.plan.Fault;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** A fault that has been applied. It holds the reservations of its targets until its one owning task heals it. */
 public final class ActiveFault {
@@ -22,7 +21,7 @@ public final class ActiveFault {
             Fault fault,
             List<? extends Supervisor> targets,
             List<Disruption> disruptions,
-            BooleanSupplier isAnchorHeld,
+            boolean wasAnchorHeld,
             FaultLog log,
             TaskScope tasks) {
         this.fault = fault;
@@ -36,12 +35,12 @@ public final class ActiveFault {
                 .orElseThrow()
                 .thenAccept(landed -> {
                     if (landed) {
-                        log.recordLanding(fault.id(), isAnchorHeld.getAsBoolean());
+                        log.recordLanding(fault.id(), wasAnchorHeld);
                     }
                 });
     }
 
-    /** Returns whether it is known if the fault landed. Only a graceful stop and a lost reply take time. */
+    /** Returns whether it is known if the fault landed. For a crash or a pause it is known at once. */
     public boolean awaitConfirmation(Duration timeout) {
         return Waits.awaitCompletion(confirmation, timeout);
     }

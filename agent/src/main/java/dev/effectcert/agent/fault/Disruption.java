@@ -37,15 +37,18 @@ record Disruption(CompletableFuture<Boolean> confirmation, Runnable undo) {
         return new Disruption(incarnation.pauseProcess(), incarnation::resumeProcess);
     }
 
-    static Disruption partitionHost(Host host, Partition partition, Gateway gateway) {
+    /** Lands when the link proxy or the gateway first holds traffic of {@code host}. */
+    static Disruption partitionHost(int host, HostLinks links, Partition partition, Gateway gateway) {
+        CompletableFuture<Boolean> heldTraffic = new CompletableFuture<>();
+        Runnable onHeld = () -> heldTraffic.complete(true);
         if (partition.target() == Partition.Target.WITNESS || partition.target() == Partition.Target.ALL) {
-            gateway.partitionHost(host.getIndex(), partition.direction());
+            gateway.partitionHost(host, partition.direction(), onHeld);
         }
-        Waits.awaitResult(host.getLinks().startPartition(partition));
-        return new Disruption(
-                true,
-                () -> Waits.awaitResult(
-                        CompletableFuture.allOf(host.getLinks().heal(), gateway.healHost(host.getIndex()))));
+        Waits.awaitResult(links.startPartition(partition, onHeld));
+        return new Disruption(heldTraffic, () -> {
+            Waits.awaitResult(CompletableFuture.allOf(links.heal(), gateway.healHost(host)));
+            heldTraffic.complete(false);
+        });
     }
 
     static Disruption discardReply(Host host, boolean onClaimLink, Duration duration) {
@@ -55,7 +58,14 @@ record Disruption(CompletableFuture<Boolean> confirmation, Runnable undo) {
                 () -> Waits.awaitResult(links.heal()));
     }
 
+    /** Lands at the undo, if the sender was waiting at the start and nothing has released its ack since. */
     static Disruption withholdAck(Breakpoint anchor) {
-        return new Disruption(anchor.isSenderWaiting(), anchor::closeConnection);
+        boolean wasSenderWaiting = anchor.isSenderWaiting();
+        CompletableFuture<Boolean> withheld = new CompletableFuture<>();
+        return new Disruption(withheld, () -> {
+            boolean isAckHeld = anchor.isHoldingResponse();
+            anchor.closeConnection();
+            withheld.complete(wasSenderWaiting && isAckHeld);
+        });
     }
 }

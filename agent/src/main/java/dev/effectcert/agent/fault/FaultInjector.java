@@ -56,12 +56,7 @@ public final class FaultInjector {
                         .toList()
                 : hosts.stream().map(host -> disruptHost(fault, host, anchor)).toList();
         return Optional.of(new ActiveFault(
-                fault,
-                targets,
-                disruptions,
-                () -> wasSenderWaiting && anchor.isHoldingResponse(),
-                log,
-                context.tasks()));
+                fault, targets, disruptions, wasSenderWaiting && anchor.isHoldingResponse(), log, context.tasks()));
     }
 
     /** In a scenario, a fault after the ack lands while the host waits for the reply to its next service request. */
@@ -69,7 +64,8 @@ public final class FaultInjector {
         if (fault.anchor() != Fault.Anchor.AFTER_ACK || !anchor.isHoldingResponse()) {
             return applyFault(fault, host, anchor);
         }
-        Disruption replyHold = Disruption.partitionHost(host, SERVICE_REPLIES, context.gateway());
+        Disruption replyHold =
+                Disruption.partitionHost(host.getIndex(), host.getLinks(), SERVICE_REPLIES, context.gateway());
         anchor.releaseRequest();
         Waits.sleepFor(context.plan().getSettleTime());
         Disruption disruption = applyFault(fault, host, anchor);
@@ -86,7 +82,8 @@ public final class FaultInjector {
                         context.plan().getManifest().timings().recoveryDeadline());
             case PAUSE -> Disruption.pauseProcess(host.getIncarnation());
             case PARTITION ->
-                Disruption.partitionHost(host, Objects.requireNonNull(fault.partition()), context.gateway());
+                Disruption.partitionHost(
+                        host.getIndex(), host.getLinks(), Objects.requireNonNull(fault.partition()), context.gateway());
             case LOST_REPLY ->
                 Disruption.discardReply(
                         host,

@@ -11,6 +11,9 @@ final class Connection {
             return false;
         }
 
+        /** Called when data or the end of the connection has to wait because {@link #isHeld}. */
+        default void onHeld(boolean fromClient) {}
+
         default void onRequest(Connection connection, ByteBuf data) {}
 
         /** Returns false to discard {@code data} and all later data from the server. */
@@ -23,18 +26,14 @@ final class Connection {
 
     private final Policy policy;
     private final Framer framer;
-    private final Pipe requests;
-    private final Pipe replies;
+    private final Pipe requests = new Pipe(new Direction(/* fromClient= */ true));
+    private final Pipe replies = new Pipe(new Direction(/* fromClient= */ false));
     private int openPipeCount = 2;
     private boolean discardsReplies;
 
     Connection(Policy policy, Framer framer) {
         this.policy = policy;
         this.framer = framer;
-        requests = new Pipe(
-                () -> policy.isHeld(this, true), this::filterRequest, this::onClientEnded, this::onPipeFinished);
-        replies = new Pipe(
-                () -> policy.isHeld(this, false), this::filterReply, _ -> framer.endRequests(), this::onPipeFinished);
     }
 
     void attachClient(LinkSocket client) {
@@ -86,16 +85,41 @@ final class Connection {
         return !discardsReplies;
     }
 
-    /** A client that has only shut down its output may still wait for a reply. */
-    private void onClientEnded(boolean isClosed) {
-        if (isClosed) {
-            framer.endRequests();
-        }
-    }
+    private final class Direction implements Pipe.Owner {
+        private final boolean fromClient;
 
-    private void onPipeFinished() {
-        if (--openPipeCount == 0) {
-            policy.onClosed(this);
+        Direction(boolean fromClient) {
+            this.fromClient = fromClient;
+        }
+
+        @Override
+        public boolean isHeld() {
+            return policy.isHeld(Connection.this, fromClient);
+        }
+
+        @Override
+        public void onHeld() {
+            policy.onHeld(fromClient);
+        }
+
+        @Override
+        public void onInputEnded(boolean isClosed) {
+            // A client that has only shut down its output may still wait for a reply.
+            if (isClosed || !fromClient) {
+                framer.endRequests();
+            }
+        }
+
+        @Override
+        public void onFinished() {
+            if (--openPipeCount == 0) {
+                policy.onClosed(Connection.this);
+            }
+        }
+
+        @Override
+        public boolean acceptData(ByteBuf data) {
+            return fromClient ? filterRequest(data) : filterReply(data);
         }
     }
 }

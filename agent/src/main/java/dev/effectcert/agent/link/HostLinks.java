@@ -34,10 +34,12 @@ public final class HostLinks {
     private final Map<String, String> environment = new ConcurrentHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final Set<Connection> connectionsToReset = new HashSet<>();
-    private @Nullable Partition partition;
+    private @Nullable ActivePartition partition;
     private @Nullable LostReply lostReply;
     private @Nullable ReplyHold replyHold;
     private volatile Optional<ServiceDelayMonitor> delayMonitor = Optional.empty();
+
+    private record ActivePartition(Partition scope, Runnable onHeld) {}
 
     HostLinks(EventLoop eventLoop, boolean hasClaimLink, Plan plan, Recorder recorder) {
         this.eventLoop = eventLoop;
@@ -59,7 +61,8 @@ public final class HostLinks {
 
     /** Records the waits on the connections that are opened from now on as those of {@code sender}. */
     public void startDelayMonitor(Sender sender) {
-        delayMonitor = Optional.of(new ServiceDelayMonitor(sender, plan, recorder));
+        delayMonitor = Optional.of(
+                new ServiceDelayMonitor(sender, plan.getServiceDelayThreshold(), plan.getStallThreshold(), recorder));
     }
 
     /** Records the waits that have not ended, which a seal would otherwise leave out. */
@@ -72,9 +75,13 @@ public final class HostLinks {
         delayMonitor.ifPresent(ServiceDelayMonitor::stopMonitoring);
     }
 
-    /** Holds traffic until {@link #heal}. The witness is not behind this proxy, so that target holds nothing here. */
-    public CompletableFuture<Void> startPartition(Partition partition) {
-        return CompletableFuture.runAsync(() -> this.partition = partition, eventLoop);
+    /**
+     * Holds traffic until {@link #heal}. The witness is not behind this proxy, so that target holds nothing here.
+     *
+     * @param onHeld runs on the event loop whenever the partition holds data or the end of a connection
+     */
+    public CompletableFuture<Void> startPartition(Partition partition, Runnable onHeld) {
+        return CompletableFuture.runAsync(() -> this.partition = new ActivePartition(partition, onHeld), eventLoop);
     }
 
     /**
@@ -183,8 +190,15 @@ public final class HostLinks {
 
         @Override
         public boolean isHeld(Connection connection, boolean fromClient) {
-            return (partition != null && kind.isHeldBy(partition, fromClient))
+            return (partition != null && kind.isHeldBy(partition.scope(), fromClient))
                     || (!fromClient && replyHold != null && replyHold.isHolding(connection));
+        }
+
+        @Override
+        public void onHeld(boolean fromClient) {
+            if (partition != null && kind.isHeldBy(partition.scope(), fromClient)) {
+                partition.onHeld().run();
+            }
         }
 
         @Override

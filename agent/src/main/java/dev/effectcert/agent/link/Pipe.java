@@ -3,9 +3,6 @@ package dev.effectcert.agent.link;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +13,24 @@ final class Pipe {
     /** Beyond this the pipe stops reading, and TCP pushes back on the sender. */
     private static final int MAX_HELD_BYTES = 256 * 1024;
 
-    private final BooleanSupplier held;
-    private final Predicate<ByteBuf> filter;
-    private final Consumer<Boolean> onInputEnded;
-    private final Runnable onFinished;
+    /** Controls and observes a pipe. */
+    interface Owner {
+        boolean isHeld();
+
+        /** Called when data, end of file or a reset has to wait because {@link #isHeld}. */
+        void onHeld();
+
+        /** Sees all data as it is read, and returns false to discard it. */
+        boolean acceptData(ByteBuf data);
+
+        /** Called at end of file and, with {@code isClosed}, when the source closes, even while the pipe is held. */
+        void onInputEnded(boolean isClosed);
+
+        /** Called once the source has closed and nothing is held. */
+        void onFinished();
+    }
+
+    private final Owner owner;
     private @Nullable LinkSocket source;
     private @Nullable LinkSocket destination;
     private @Nullable ByteBuf heldData;
@@ -27,18 +38,8 @@ final class Pipe {
     private boolean resetPending;
     private boolean finishPending;
 
-    /**
-     * Creates a pipe without sockets.
-     *
-     * @param filter sees all data as it is read, and returns false to discard it
-     * @param onInputEnded receives false at end of file and true when the source closes, even while the pipe is held
-     * @param onFinished runs once the source has closed and nothing is held
-     */
-    Pipe(BooleanSupplier held, Predicate<ByteBuf> filter, Consumer<Boolean> onInputEnded, Runnable onFinished) {
-        this.held = held;
-        this.filter = filter;
-        this.onInputEnded = onInputEnded;
-        this.onFinished = onFinished;
+    Pipe(Owner owner) {
+        this.owner = owner;
     }
 
     void setSource(LinkSocket source) {
@@ -52,39 +53,41 @@ final class Pipe {
     }
 
     void onData(ByteBuf data) {
-        if (!filter.test(data)) {
+        if (!owner.acceptData(data)) {
             data.release();
-        } else if (destination != null && heldData == null && !held.getAsBoolean()) {
+        } else if (destination != null && heldData == null && !owner.isHeld()) {
             destination.writeData(data);
         } else {
             // A copy on the heap takes no more memory than its length, and needs no release if the proxy closes.
             heldData = Objects.requireNonNullElseGet(heldData, Unpooled::buffer).writeBytes(data);
             data.release();
+            flushUnlessHeld();
         }
         updateReading();
     }
 
     void onEndOfFile() {
-        onInputEnded.accept(false);
+        owner.onInputEnded(/* isClosed= */ false);
         endOfFilePending = true;
         flushUnlessHeld();
     }
 
     void onSourceClosed(boolean aborted) {
-        onInputEnded.accept(true);
+        owner.onInputEnded(/* isClosed= */ true);
         resetPending = aborted;
         finishPending = true;
         flushUnlessHeld();
     }
 
     void flushUnlessHeld() {
-        if (!held.getAsBoolean()) {
+        if (!owner.isHeld()) {
             flushHeld();
+        } else if (heldData != null || endOfFilePending || resetPending) {
+            owner.onHeld();
         }
     }
 
-    /** Forwards what is held now. Later data is held again. */
-    void flushHeld() {
+    private void flushHeld() {
         if (destination == null) {
             return;
         }
@@ -103,7 +106,7 @@ final class Pipe {
         }
         if (finishPending) {
             finishPending = false;
-            onFinished.run();
+            owner.onFinished();
         }
         updateReading();
     }

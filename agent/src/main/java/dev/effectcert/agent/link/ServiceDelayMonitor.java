@@ -4,8 +4,8 @@ import dev.effectcert.agent.link.framing.Request;
 import dev.effectcert.agent.link.framing.RequestListener;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.Plan;
 import dev.effectcert.witness.gateway.Recorder;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -27,11 +27,11 @@ final class ServiceDelayMonitor implements RequestListener {
     private final Map<String, Period> periodsByShape = new HashMap<>();
     private boolean isStopped;
 
-    ServiceDelayMonitor(Sender sender, Plan plan, Recorder recorder) {
+    ServiceDelayMonitor(Sender sender, Duration threshold, Duration maxRecordInterval, Recorder recorder) {
         this.sender = sender;
         this.recorder = recorder;
-        thresholdNs = plan.getServiceDelayThreshold().toNanos();
-        maxPartNs = plan.getStallThreshold().toNanos() - thresholdNs;
+        thresholdNs = threshold.toNanos();
+        maxPartNs = maxRecordInterval.toNanos() - thresholdNs;
     }
 
     @Override
@@ -53,7 +53,7 @@ final class ServiceDelayMonitor implements RequestListener {
         }
     }
 
-    /** Must be called once per service delay threshold, so that each wait is recorded once per stall threshold. */
+    /** Must be called once per {@code threshold}, so that each wait is recorded once per {@code maxRecordInterval}. */
     synchronized void recordDueWaits() {
         recordWaits(maxPartNs);
     }

@@ -3,6 +3,7 @@ package dev.effectcert.agent.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.agent.process.PortReservation;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.transport.VertxRuntime;
 import io.netty.util.NetUtil;
@@ -39,8 +40,11 @@ class LinkProxyBenchmark {
                     .await();
             fixture.routes.put(LinkFixture.STORE, new Route.Local(service.getPort()));
             int[] ports = IntStream.range(0, HOST_COUNT)
-                    .map(host -> Integer.parseInt(
-                            fixture.proxy.openLinks(host).getEnvironment().get(LinkFixture.SERVICE_PORT)))
+                    .map(host -> {
+                        HostLinks links = fixture.proxy.openLinks(host);
+                        links.startDelayMonitor(new Sender(host, 0));
+                        return Integer.parseInt(links.getEnvironment().get(LinkFixture.SERVICE_PORT));
+                    })
                     .toArray();
             measureMessageRate(host -> ports[host]);
             for (int repetition = 0; repetition < 3; repetition++) {

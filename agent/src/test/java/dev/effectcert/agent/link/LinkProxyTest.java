@@ -110,7 +110,7 @@ class LinkProxyTest {
             try (Socket server = listener.accept()) {
                 client.shutdownOutput();
                 assertThat(server.getInputStream().read()).isEqualTo(-1);
-                links.startPartition(new Partition(Target.SERVICES, Direction.TO_HOST))
+                links.startPartition(new Partition(Target.SERVICES, Direction.TO_HOST), () -> {})
                         .join();
                 // This is more than a pipe holds, so the host's agent stops reading.
                 server.getOutputStream().write(new byte[byteCount - 1]);
@@ -158,14 +158,16 @@ class LinkProxyTest {
                 Socket server = listener.accept()) {
             assertPartition(links, new Partition(Target.SERVICES, Direction.FROM_HOST), client, server);
             assertPartition(links, new Partition(Target.ALL, Direction.TO_HOST), server, client);
-            links.startPartition(new Partition(Target.PEERS, Direction.BOTH)).join();
+            links.startPartition(new Partition(Target.PEERS, Direction.BOTH), () -> {})
+                    .join();
             assertForwarded(client, server);
         }
     }
 
     @Test
     void shouldDeliverTheHeldRequestOfAHostThatHasDisconnected() throws IOException {
-        links.startPartition(new Partition(Target.SERVICES, Direction.BOTH)).join();
+        links.startPartition(new Partition(Target.SERVICES, Direction.BOTH), () -> {})
+                .join();
         try (Socket client = connectLink(links, SERVICE_PORT)) {
             writeText(client, "commit");
         }
@@ -180,7 +182,7 @@ class LinkProxyTest {
     void shouldPushBackAndLoseNothing() throws Exception {
         byte[] payload = new byte[96 << 20];
         new Random(1).nextBytes(payload);
-        links.startPartition(new Partition(Target.SERVICES, Direction.FROM_HOST))
+        links.startPartition(new Partition(Target.SERVICES, Direction.FROM_HOST), () -> {})
                 .join();
         try (Socket client = connectLink(links, SERVICE_PORT);
                 Socket server = listener.accept()) {
@@ -359,7 +361,7 @@ class LinkProxyTest {
 
     private static void assertPartition(HostLinks target, Partition partition, Socket heldSender, Socket receiver)
             throws IOException {
-        target.startPartition(partition).join();
+        target.startPartition(partition, () -> {}).join();
         writeText(heldSender, "held");
         assertForwarded(receiver, heldSender);
         assertNothingArrives(receiver);

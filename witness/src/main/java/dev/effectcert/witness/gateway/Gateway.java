@@ -24,8 +24,10 @@ public interface Gateway {
      * Partitions every incarnation of {@code host} from the witness, with effect before this method returns. An attempt
      * from the host is read, but recorded only when the partition heals, even if its connection has closed by then. An
      * ack to the host is held until then. Claims and gates are the harness's own probes, and are not held.
+     *
+     * @param onHeld runs on an event loop for each attempt or ack that is held, and must not block
      */
-    void partitionHost(int host, Partition.Direction direction);
+    void partitionHost(int host, Partition.Direction direction, Runnable onHeld);
 
     /** Completes once the held requests of {@code host} are recorded and its held responses are sent. */
     CompletableFuture<Void> healHost(int host);

@@ -100,8 +100,8 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void partitionHost(int host, Partition.Direction direction) {
-        partitions.partitionHost(host, direction);
+    public void partitionHost(int host, Partition.Direction direction, Runnable onHeld) {
+        partitions.partitionHost(host, direction, onHeld);
     }
 
     @Override

@@ -14,16 +14,16 @@ final class Partitions {
 
     private record HeldTask(ConnectionLoop loop, Runnable action) {}
 
-    private record HostPartition(Partition.Direction direction, Deque<HeldTask> tasks) {}
+    private record HostPartition(Partition.Direction direction, Runnable onHeld, Deque<HeldTask> tasks) {}
 
     // Read without the lock, so that a host without a partition does not contend for it.
     private final Map<Integer, HostPartition> partitionsByHost = new ConcurrentHashMap<>();
 
-    synchronized void partitionHost(int host, Partition.Direction direction) {
+    synchronized void partitionHost(int host, Partition.Direction direction, Runnable onHeld) {
         partitionsByHost.compute(
                 host,
                 (_, previous) ->
-                        new HostPartition(direction, previous == null ? new ArrayDeque<>() : previous.tasks()));
+                        new HostPartition(direction, onHeld, previous == null ? new ArrayDeque<>() : previous.tasks()));
     }
 
     /** Queues the held tasks of {@code host} on their loops, in the order in which they were held. */
@@ -56,6 +56,7 @@ final class Partitions {
             return false;
         }
         partition.tasks().add(task);
+        partition.onHeld().run();
         if (partition.tasks().size() > MAX_HELD_TASKS) {
             releaseTask(partition.tasks().remove());
         }

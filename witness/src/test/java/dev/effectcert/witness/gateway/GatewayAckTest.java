@@ -24,12 +24,15 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayAckTest extends GatewayFixture {
+    private final AtomicInteger heldCount = new AtomicInteger();
+
     private final BlockingQueue<PendingResponse> heldResponses = new LinkedBlockingQueue<>();
     private final BlockingQueue<Object> notifications = new LinkedBlockingQueue<>();
     private final CompletableFuture<Void> eventLoopRelease = new CompletableFuture<>();
@@ -166,7 +169,7 @@ class GatewayAckTest extends GatewayFixture {
 
     @Test
     void shouldRecordAttemptOfPartitionedHostThatDisconnected() throws IOException {
-        gateway.partitionHost(HOST.host(), Partition.Direction.FROM_HOST);
+        gateway.partitionHost(HOST.host(), Partition.Direction.FROM_HOST, heldCount::incrementAndGet);
         try (RawClient client = openClient()) {
             client.sendBytes(formatAttempt("a"));
         }
@@ -177,15 +180,27 @@ class GatewayAckTest extends GatewayFixture {
 
         assertThat(awaitEvents(AckAnomaly.class, 1).getFirst().outcome()).isEqualTo(AckOutcome.CONNECTION_CLOSED);
         assertThat(listEvents(Attempt.class)).containsExactly(createAttempt("a"));
+        assertThat(heldCount).hasValue(1);
+    }
+
+    @Test
+    void shouldReportNothingHeldForThePartitionOfAnotherHost() throws IOException {
+        gateway.partitionHost(HOST.host() + 1, Partition.Direction.BOTH, heldCount::incrementAndGet);
+        RawClient client = openClient();
+        client.sendBytes(formatAttempt("a"));
+
+        assertThat(client.readResponse()).startsWith(ACK);
+        assertThat(heldCount).hasValue(0);
     }
 
     @Test
     void shouldHoldAckToPartitionedHost() throws IOException {
-        gateway.partitionHost(HOST.host(), Partition.Direction.TO_HOST);
+        gateway.partitionHost(HOST.host(), Partition.Direction.TO_HOST, heldCount::incrementAndGet);
         RawClient client = openClient();
         client.sendBytes(formatAttempt("a"));
         awaitEvents(Attempt.class, 1);
         await().during(Duration.ofMillis(200)).until(() -> !client.hasResponse());
+        await().until(() -> heldCount.get() == 1);
 
         gateway.healHost(HOST.host()).join();
 
@@ -194,7 +209,7 @@ class GatewayAckTest extends GatewayFixture {
 
     @Test
     void shouldRecordOldestAttemptWhenPartitionQueueIsFull() throws IOException {
-        gateway.partitionHost(HOST.host(), Partition.Direction.FROM_HOST);
+        gateway.partitionHost(HOST.host(), Partition.Direction.FROM_HOST, heldCount::incrementAndGet);
         for (int index = 0; index < 8; index++) {
             openClient().sendBytes(formatAttempt("a").repeat(Partitions.MAX_HELD_TASKS / 8 + 1));
         }

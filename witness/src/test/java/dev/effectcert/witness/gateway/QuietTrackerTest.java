@@ -15,8 +15,10 @@ import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
@@ -48,6 +50,8 @@ class QuietTrackerTest {
     void shouldRestartOnEngineRequestsOnly() {
         tracker.observeEvent(new Attempt(9000, Sender.CANARY, "L", "D", "E", "P"), 20);
         tracker.observeEvent(new AbortedRequest(HOST, Routes.EFFECTS), 30);
+        tracker.observeEvent(new ServiceDelayed(HOST, "GET /poll", 20, 20), 40);
+        tracker.observeEvent(new StatusDelayed(HOST, 20), 50);
         assertThat(tracker.getAccruedNs(100)).isEqualTo(90);
 
         tracker.observeEvent(GatewayFixture.createAttempt("a"), 100);
