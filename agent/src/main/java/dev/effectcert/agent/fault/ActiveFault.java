@@ -7,6 +7,7 @@ import dev.effectcert.plan.Fault;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A fault that has been applied. It holds the reservations of its targets until its one owning task heals it. */
 public final class ActiveFault {
@@ -29,15 +30,16 @@ public final class ActiveFault {
         this.disruptions = disruptions;
         this.log = log;
         this.tasks = tasks;
-        confirmation = disruptions.stream()
-                .map(Disruption::confirmation)
-                .reduce((first, second) -> first.thenCombine(second, Boolean::logicalAnd))
-                .orElseThrow()
-                .thenAccept(landed -> {
-                    if (landed) {
+        // Some hosts of a partition may be idle, and the traffic of the others is held all the same.
+        int requiredCount = fault.kind() == Fault.Kind.PARTITION ? 1 : disruptions.size();
+        AtomicInteger landedCount = new AtomicInteger();
+        confirmation = CompletableFuture.allOf(disruptions.stream()
+                .map(disruption -> disruption.confirmation().thenAccept(landed -> {
+                    if (landed && landedCount.incrementAndGet() == requiredCount) {
                         log.recordLanding(fault.id(), wasAnchorHeld);
                     }
-                });
+                }))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Returns whether it is known if the fault landed. For a crash or a pause it is known at once. */
