@@ -16,6 +16,8 @@ final class ServiceDelayMonitor implements RequestListener {
     static final int MAX_SHAPES = 256;
     static final String OVERFLOW_SHAPE = "other requests";
 
+    private static final int OVERLAPS_PER_THRESHOLD = 10;
+
     private final Sender sender;
     private final Recorder recorder;
     private final long thresholdNs;
@@ -125,7 +127,7 @@ final class ServiceDelayMonitor implements RequestListener {
             recorder.recordEvent(new ServiceDelayed(
                     sender, shape, nowNs - partStartNs, Math.max(longestEndedWaitNs, measureOldestWait(nowNs))));
             // A record's time is a little later than nowNs, so parts that only touched could leave a gap.
-            partStartNs = nowNs - thresholdNs;
+            partStartNs = nowNs - thresholdNs / OVERLAPS_PER_THRESHOLD;
             unrecordedSinceNs = nowNs;
             longestEndedWaitNs = 0;
         }

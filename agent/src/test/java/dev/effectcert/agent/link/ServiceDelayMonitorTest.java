@@ -53,8 +53,8 @@ class ServiceDelayMonitorTest {
         assertThat(recorder.events)
                 .containsExactly(
                         createDelay("bytes poll", 990, 990),
-                        createDelay("bytes poll", 1000, 1790),
-                        createDelay("bytes poll", 410, 2000));
+                        createDelay("bytes poll", 820, 1790),
+                        createDelay("bytes poll", 230, 2000));
     }
 
     @Test

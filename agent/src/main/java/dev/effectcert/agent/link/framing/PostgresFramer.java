@@ -64,8 +64,13 @@ final class PostgresFramer implements Framer {
     }
 
     private Request startRequest(byte[] statement) {
-        return pending.startRequest(new Request(
-                text -> Shapes.removeIds(STRING_LITERAL.matcher(text).replaceAll("?")), statement));
+        return pending.startRequest(new Request(PostgresFramer::computeShape, statement));
+    }
+
+    private static String computeShape(String statement) {
+        return statement.isBlank()
+                ? "empty statement"
+                : Shapes.removeIds(STRING_LITERAL.matcher(statement).replaceAll("?"));
     }
 
     private Request continueRequest(byte[] statement) {

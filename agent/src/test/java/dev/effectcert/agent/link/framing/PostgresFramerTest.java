@@ -47,6 +47,13 @@ class PostgresFramerTest extends FramerFixture {
     }
 
     @Test
+    void shouldNameTheEmptyStatementOfAPoolCheck() {
+        sendFromClient(createParse("", ""), createExecution(""));
+
+        assertThat(listPendingShapes()).containsExactly("empty statement");
+    }
+
+    @Test
     void shouldDistinguishLongStatementsWithACommonPrefix() {
         String prefix = "SELECT " + "name, ".repeat(100);
         sendFromClient(createMessage('Q', prefix + "FROM jobs\0"), createMessage('Q', prefix + "FROM leases\0"));
