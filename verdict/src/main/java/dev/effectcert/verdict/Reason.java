@@ -96,6 +96,10 @@ public enum Reason {
             UNOBSERVABLE,
             "A workflow was reported complete before a step's body had finished.",
             "Report completed only when every step is complete or abandoned."),
+    HOST_OUTLIVED_COMMAND(
+            UNOBSERVABLE,
+            "A host continued after every process of its command had exited, so faults did not reach it.",
+            "Run the host as a descendant of host.command, not through a daemon such as Docker or systemd."),
     UNDECLARED_TAKEOVER(
             UNOBSERVABLE,
             "Another host took over a step, but the manifest has no takeoverTimeout.",

@@ -99,6 +99,11 @@ class ManifestContradictionTest {
                 .assertReasons(DELIVERY_WORKS);
     }
 
+    @Test
+    void shouldAcceptARequestThatOutlivesItsSender() {
+        MistakeScripts.exitOwner(35).assertReasons(CRASH_RECOVERY);
+    }
+
     private static StepScript holdOwner() {
         return History.create(Runs.createManifest(EXACTLY_ONCE, null))
                 .scriptLoadStep()

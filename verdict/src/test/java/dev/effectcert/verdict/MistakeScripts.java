@@ -7,6 +7,8 @@ import static dev.effectcert.verdict.History.RESTARTED_A;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
@@ -32,6 +34,7 @@ final class MistakeScripts {
                                 .holdAtGate(A, "first", 10, 30)
                                 .completeWorkflow(20)
                                 .sendEffect(A, "first", 40);
+                    case HOST_OUTLIVED_COMMAND -> exitOwner(20);
                     case UNDECLARED_TAKEOVER -> recoverCrashedStep(B, 3000);
                     case RECOVERY_DEADLINE_EXCEEDED -> recoverCrashedStep(RESTARTED_A, 17_000);
                     case STEP_TIMEOUT_NOT_OBSERVED -> holdSlowStep(10_100).sendEffect(A, "first", 10_200);
@@ -74,6 +77,15 @@ final class MistakeScripts {
         StepScript script = interruptOwner(Guarantee.EXACTLY_ONCE, Fault.Kind.CRASH);
         script.addEvent(6100, new Dispatched(script.step, 1, successor.host(), -1));
         return runBody(script, successor, "second", timeMs);
+    }
+
+    /** The gate of A opens at 30 ms, and its effect is read at 40 ms. */
+    static StepScript exitOwner(long exitMs) {
+        return scriptLoadStep()
+                .holdAtGate(A, "first", 10, 30)
+                .addEvent(exitMs, new HostExited(A, 137, true))
+                .addEvent(50, new HostReady(RESTARTED_A))
+                .sendEffect(A, "first", 40);
     }
 
     /** Declares a {@code stepTimeout} of 3 s. */

@@ -189,6 +189,7 @@ class ReasonTest {
             case EXECUTION_ID_REUSED,
                     GATE_NOT_AWAITED,
                     COMPLETION_PREMATURE,
+                    HOST_OUTLIVED_COMMAND,
                     UNDECLARED_TAKEOVER,
                     RECOVERY_DEADLINE_EXCEEDED,
                     STEP_TIMEOUT_NOT_OBSERVED,

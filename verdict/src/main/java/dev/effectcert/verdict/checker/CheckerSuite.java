@@ -109,6 +109,7 @@ public final class CheckerSuite {
         checkers.merge(Requirement.SINGLE_EFFECT, new StepTimeoutChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.STABLE_IDENTITY, new ExecutionIdChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.CRASH_RECOVERY, new TakeoverChecker(history), CompositeChecker::new);
+        checkers.merge(Requirement.CRASH_RECOVERY, new SurvivorChecker(history), CompositeChecker::new);
         return checkers;
     }
 

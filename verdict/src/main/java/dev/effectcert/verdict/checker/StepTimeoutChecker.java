@@ -3,6 +3,7 @@ package dev.effectcert.verdict.checker;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.plan.Scenario;
+import dev.effectcert.plan.ScenarioHold;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Finding;
@@ -57,9 +58,12 @@ final class StepTimeoutChecker implements Checker {
         long heldNs = history.clocks()
                 .measureElapsed(entries.getFirst(), openings.getFirst())
                 .minNs();
-        // The engine may delay the next run after the expiry, but not beyond recoveryDeadline.
-        if (heldNs >= 2 * stepTimeout.toNanos()
-                && heldNs >= manifest.timings().recoveryDeadline().toNanos()) {
+        // The engine may delay the next run after the expiry, but not beyond the scenario's whole hold.
+        if (stepTimeout.compareTo(manifest.timings().recoveryDeadline()) <= 0
+                && heldNs
+                        >= ScenarioHold.createForLiveOwner(manifest.timings())
+                                .duration()
+                                .toNanos()) {
             unexpiredSteps.add(Finding.createForStep(
                     Reason.STEP_TIMEOUT_NOT_OBSERVED,
                     step.getStep(),

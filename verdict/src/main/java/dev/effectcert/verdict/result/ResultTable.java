@@ -50,6 +50,7 @@ public final class ResultTable {
             Reason.EXECUTION_ID_REUSED,
             Reason.GATE_NOT_AWAITED,
             Reason.COMPLETION_PREMATURE,
+            Reason.HOST_OUTLIVED_COMMAND,
             Reason.UNDECLARED_TAKEOVER,
             Reason.EXECUTORS_UNDERSTATED);
 
