@@ -97,8 +97,8 @@ public final class ScheduleBuilder {
             addIdleRace(Race.Order.LATECOMER, getNextRaceGroup().drawHosts(random, width), 0);
         }
         int executors = manifest.host().executors();
-        // One race tests the declaration of a single executor. If that is true, the race lasts barrierTimeout.
-        for (int width : drawRaceWidths(executors > 1 ? counts.withinHost() : Math.min(1, counts.withinHost()))) {
+        // A host that declares one executor may have more. If it has not, each of these races lasts barrierTimeout.
+        for (int width : drawRaceWidths(counts.withinHost())) {
             int host = getNextRaceGroup().drawHosts(random, 1).getFirst();
             addIdleRace(Race.Order.TOGETHER, Collections.nCopies(Math.clamp(executors, 2, width), host), 0);
         }

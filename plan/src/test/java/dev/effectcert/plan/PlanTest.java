@@ -21,6 +21,10 @@ import org.junit.jupiter.api.Test;
 
 class PlanTest {
     static Manifest createManifest(Duration redeliveryHorizon) {
+        return createManifest(redeliveryHorizon, 4);
+    }
+
+    private static Manifest createManifest(Duration redeliveryHorizon, int executors) {
         var timeout = Duration.ofMinutes(1);
         return new Manifest(
                 "engine",
@@ -30,7 +34,7 @@ class PlanTest {
                 List.of(Capability.PARALLEL_BRANCHES),
                 new Timings(
                         Duration.ofSeconds(2), Duration.ofSeconds(10), Duration.ofSeconds(1), redeliveryHorizon, null),
-                new HostSpec(List.of("host"), Map.of(), 4, timeout),
+                new HostSpec(List.of("host"), Map.of(), executors, timeout),
                 List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), true, timeout)));
     }
 
@@ -77,6 +81,17 @@ class PlanTest {
                     .allMatch(plan.getGroups().get(scenario.group())::containsHost);
             assertThat(plan.isGated(scenario.step())).isTrue();
         });
+    }
+
+    @Test
+    void shouldRaceTwoDispatchesWithinAHostThatDeclaresOneExecutor() {
+        Plan plan = Plan.create(1, Profiles.load("quick"), createManifest(Duration.ofSeconds(3), 1));
+
+        assertThat(plan.getRaces())
+                .filteredOn(race -> race.hosts().stream().distinct().count() == 1)
+                .extracting(race -> race.hosts().size())
+                .containsExactly(2, 2);
+        assertThat(plan.getRaces()).allMatch(race -> plan.isGated(race.step()));
     }
 
     @Test

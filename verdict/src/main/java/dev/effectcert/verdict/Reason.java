@@ -112,10 +112,6 @@ public enum Reason {
             UNOBSERVABLE,
             "The manifest declares stepTimeout, but no step that was held far longer ran again.",
             "Remove timings.stepTimeout, or declare the value that the engine is configured with."),
-    EXECUTORS_UNDERSTATED(
-            UNOBSERVABLE,
-            "A host processed two dispatches at the same time, but host.executors is 1.",
-            "Raise host.executors, so that a host's executors are raced against each other."),
     CLAIM_NOT_PROBED(
             UNOBSERVABLE,
             "Too few races were proven, because executors did not report entering the claim.",

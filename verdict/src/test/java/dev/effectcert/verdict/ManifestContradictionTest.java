@@ -7,7 +7,6 @@ import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.RESTARTED_A;
 import static dev.effectcert.verdict.MistakeScripts.holdSlowStep;
 import static dev.effectcert.verdict.MistakeScripts.interruptOwner;
-import static dev.effectcert.verdict.MistakeScripts.parkExecutors;
 import static dev.effectcert.verdict.MistakeScripts.recoverCrashedStep;
 import static dev.effectcert.verdict.MistakeScripts.runBody;
 import static dev.effectcert.verdict.MistakeScripts.scriptLoadStep;
@@ -15,11 +14,9 @@ import static dev.effectcert.verdict.Reason.GATE_NOT_AWAITED;
 import static dev.effectcert.verdict.Reason.UNDECLARED_TAKEOVER;
 import static dev.effectcert.verdict.Requirement.CRASH_RECOVERY;
 import static dev.effectcert.verdict.Requirement.DELIVERY_WORKS;
-import static dev.effectcert.verdict.Requirement.RACE_PROVEN;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 
 import dev.effectcert.plan.Fault;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The limits of each check. {@link ReasonTest} has the plain example of each. */
@@ -71,12 +68,6 @@ class ManifestContradictionTest {
     void shouldAcceptAStepTimeoutThatExpiredOrHadNoTimeTo() {
         runBody(holdSlowStep(10_100), B, "second", 4000).assertReasons(SINGLE_EFFECT);
         holdSlowStep(9000).sendEffect(A, "first", 9100).assertReasons(SINGLE_EFFECT);
-    }
-
-    @Test
-    void shouldAcceptConcurrentExecutorsIfDeclaredAndOneThatWaitedAlone() {
-        parkExecutors(2, List.of(1, 2)).assertReasons(RACE_PROVEN);
-        parkExecutors(1, List.of(1)).assertReasons(RACE_PROVEN);
     }
 
     @Test

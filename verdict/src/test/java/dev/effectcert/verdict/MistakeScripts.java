@@ -4,7 +4,6 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.RESTARTED_A;
 
-import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
@@ -14,7 +13,6 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
-import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
@@ -38,7 +36,6 @@ final class MistakeScripts {
                     case UNDECLARED_TAKEOVER -> recoverCrashedStep(B, 3000);
                     case RECOVERY_DEADLINE_EXCEEDED -> recoverCrashedStep(RESTARTED_A, 17_000);
                     case STEP_TIMEOUT_NOT_OBSERVED -> holdSlowStep(10_100).sendEffect(A, "first", 10_200);
-                    case EXECUTORS_UNDERSTATED -> parkExecutors(1, List.of(1, 2));
                     default -> throw new IllegalArgumentException(reason + " is no mistake of a manifest or adapter");
                 })
                 .history;
@@ -90,24 +87,14 @@ final class MistakeScripts {
 
     /** Declares a {@code stepTimeout} of 3 s. */
     static StepScript holdSlowStep(long endMs) {
-        return createHistory(Duration.ofSeconds(3), 4)
+        return createHistory(Duration.ofSeconds(3))
                 .scriptScenario(Scenario.Kind.SLOW_STEP)
                 .holdAtGate(A, "first", 10, endMs);
     }
 
-    /** A enters two claims, and the barrier releases {@code parkedDispatches}. */
-    static StepScript parkExecutors(int executors, List<Integer> parkedDispatches) {
-        StepScript script = createHistory(null, executors).scriptLoadStep();
-        return script.claimStep(A, true, 10, 30)
-                .claimStep(A, false, 11, 30)
-                .addEvent(20, new BarrierReleased(script.step, -1, parkedDispatches, false))
-                .sendEffect(A, "first", 40);
-    }
-
-    private static History createHistory(Duration stepTimeout, int executors) {
+    private static History createHistory(Duration stepTimeout) {
         Manifest base = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT);
         Timings timings = base.timings();
-        HostSpec host = base.host();
         return History.create(new Manifest(
                 base.name(),
                 base.version(),
@@ -120,7 +107,7 @@ final class MistakeScripts {
                         timings.ackTimeout(),
                         timings.redeliveryHorizon(),
                         stepTimeout),
-                new HostSpec(host.command(), host.environment(), executors, host.startTimeout()),
+                base.host(),
                 base.services()));
     }
 }

@@ -192,8 +192,7 @@ class ReasonTest {
                     HOST_OUTLIVED_COMMAND,
                     UNDECLARED_TAKEOVER,
                     RECOVERY_DEADLINE_EXCEEDED,
-                    STEP_TIMEOUT_NOT_OBSERVED,
-                    EXECUTORS_UNDERSTATED -> MistakeScripts.createExample(reason);
+                    STEP_TIMEOUT_NOT_OBSERVED -> MistakeScripts.createExample(reason);
             case CLAIM_NOT_PROBED -> history.removeEvents(ClaimEntered.class, entry -> entry.step() < stepCount);
             case NO_OVERLAP ->
                 history.removeEvents(ClaimEntered.class, entry -> entry.step() < stepCount && entry.dispatch() > 0);

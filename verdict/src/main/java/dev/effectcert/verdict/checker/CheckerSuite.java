@@ -105,7 +105,6 @@ public final class CheckerSuite {
         checkers.put(Requirement.PARALLEL_BRANCHES, new ParallelBranchesChecker(history));
         checkers.put(Requirement.BOUNDED_REDELIVERY, new BoundedRedeliveryChecker(history, effects, quietViolations));
         checkers.merge(Requirement.DELIVERY_WORKS, new GateChecker(history), CompositeChecker::new);
-        checkers.merge(Requirement.RACE_PROVEN, new ExecutorCountChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.SINGLE_EFFECT, new StepTimeoutChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.STABLE_IDENTITY, new ExecutionIdChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.CRASH_RECOVERY, new TakeoverChecker(history), CompositeChecker::new);

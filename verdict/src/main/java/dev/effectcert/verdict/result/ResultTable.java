@@ -51,8 +51,7 @@ public final class ResultTable {
             Reason.GATE_NOT_AWAITED,
             Reason.COMPLETION_PREMATURE,
             Reason.HOST_OUTLIVED_COMMAND,
-            Reason.UNDECLARED_TAKEOVER,
-            Reason.EXECUTORS_UNDERSTATED);
+            Reason.UNDECLARED_TAKEOVER);
 
     private final Map<Requirement, FindingCollector> rows = new EnumMap<>(Requirement.class);
     private final Set<Requirement> finishedRows = EnumSet.noneOf(Requirement.class);
