@@ -61,7 +61,7 @@ public final class WitnessClient {
     }
 
     /**
-     * Copies a sealed run into {@code evidenceDirectory}. Blocks. A stream without a seal, or with a batch that no
+     * Copies the streams of a sealed run, without its schedule, into {@code evidenceDirectory}. Blocks. A stream without a seal, or with a batch that no
      * replica supplies for {@code timeout}, is exported as far as possible, and the bundle reports it as defective.
      */
     public Bundle exportBundle(RunDescription run, List<StreamSeal> seals, Path evidenceDirectory, Duration timeout)

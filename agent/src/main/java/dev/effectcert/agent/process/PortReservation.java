@@ -56,7 +56,7 @@ public final class PortReservation implements AutoCloseable {
         }
     }
 
-    static @Nullable PortReservation tryReserve(int port) throws IOException {
+    public static @Nullable PortReservation tryReserve(int port) throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);
         DatagramChannel lock = DatagramChannel.open(StandardProtocolFamily.INET);
         // The probe only binds. A child that is being spawned shares the descriptor until it executes its command, and

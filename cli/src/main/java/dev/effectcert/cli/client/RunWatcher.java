@@ -1,5 +1,6 @@
 package dev.effectcert.cli.client;
 
+import dev.effectcert.lab.api.RunState;
 import dev.effectcert.cli.terminal.ProgressPrinter;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.lab.api.Completion;
@@ -28,7 +29,8 @@ final class RunWatcher {
     private void printStatus(RunStatus run) {
         Completion completion = run.completion();
         if (run.problem() != null) {
-            printNotice("Run " + run.runId() + " is delayed by the lab: " + run.problem());
+            String state = run.state() == RunState.CANCELLED ? "cancelled" : "delayed";
+            printNotice("Run " + run.runId() + " is " + state + " by the lab: " + run.problem());
         } else if (run.queuePosition() != null) {
             printNotice("Run " + run.runId() + " is at position " + run.queuePosition() + " in the queue");
         } else if (completion != null && completion.rerunId() != null) {

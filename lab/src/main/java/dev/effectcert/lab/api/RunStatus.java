@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param queuePosition the expected order of admission among all teams' queued runs, from 1
  * @param hostsByAgent empty until the run is admitted
  * @param progress present while the run is running
- * @param problem a failure or a shortage of the lab that delays the run
+ * @param problem a failure or a shortage of the lab that delays the run, or why the lab cancelled it
  */
 public record RunStatus(
         String runId,

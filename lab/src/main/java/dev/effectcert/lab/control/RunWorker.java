@@ -1,5 +1,6 @@
 package dev.effectcert.lab.control;
 
+import dev.effectcert.lab.queue.RunPlans;
 import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunProgress;
@@ -90,7 +91,7 @@ final class RunWorker {
         Build build = lab.builds().getBuild(spec.archiveDigest());
         Optional<RunRegistration> stored = lab.coordinator().registry().getRun(spec.runId());
         RunRegistration registration = stored.orElseGet(() -> createRegistration(build));
-        Plan plan = new RunPlans(lab, scratch).loadPlan(registration.description(), stored.isPresent());
+        Plan plan = new RunPlans(lab.store(), lab.archives(), scratch).loadPlan(registration.description(), stored.isPresent());
         try (ArchivedRunFiles files = new ArchivedRunFiles(lab, spec, build, plan, scratch);
                 RunExecution current = new RunExecution(lab.coordinator(), registration, files, this::acceptProgress)) {
             execution = current;

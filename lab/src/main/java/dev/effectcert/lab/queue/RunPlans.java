@@ -1,5 +1,6 @@
-package dev.effectcert.lab.control;
+package dev.effectcert.lab.queue;
 
+import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.ScratchDirectory;
@@ -13,24 +14,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Archives a run's schedule before the run is registered, so that a successor of any version judges against it. */
-record RunPlans(LabContext lab, ScratchDirectory scratch) {
+public record RunPlans(RunStore store, ArchiveStore archives, ScratchDirectory scratch) {
     /** The run was queued by a harness version that accepted it, and this version's planner does not. */
-    static final class RejectedRunException extends Exception {
+    public static final class RejectedRunException extends Exception {
         RejectedRunException(InvalidInputException cause) {
             super("the lab was upgraded, and no longer accepts this run: " + cause.getMessage(), cause);
         }
     }
 
-    Plan loadPlan(RunDescription run, boolean isRegistered)
+    /** A registered run without an archived schedule was registered by harness 0.1.0. */
+    public Plan loadPlan(RunDescription run, boolean isRegistered)
             throws IOException, InterruptedException, RejectedRunException {
         if (!isRegistered) {
             return createPlan(run);
         }
-        Archive schedule = lab.store().getRun(run.runId()).archives().schedule();
+        Archive schedule = store.getRun(run.runId()).archives().schedule();
         if (schedule == null) {
             return Version1Migration.rebuildPlan(run.seed(), run.profile(), run.manifest());
         }
-        lab.archives().fetchFile(schedule.digest(), getArchivePath());
+        archives.fetchFile(schedule.digest(), getArchivePath());
         ArchiveExtractor.extractArchive(getArchivePath(), getDirectory(), Long.MAX_VALUE);
         return Plan.decodeSchedule(Files.readAllBytes(getSchedulePath(run)), run.profile(), run.manifest());
     }
@@ -45,8 +47,8 @@ record RunPlans(LabContext lab, ScratchDirectory scratch) {
         Files.createDirectory(getDirectory());
         Files.write(getSchedulePath(run), plan.encodeSchedule());
         ZipWriter.writeDirectory(getDirectory(), _ -> true, getArchivePath());
-        Archive schedule = new Archive(lab.archives().storeFile(getArchivePath()), Files.size(getArchivePath()));
-        lab.store().updateRun(run.runId(), record -> record.withSchedule(schedule));
+        Archive schedule = new Archive(archives.storeFile(getArchivePath()), Files.size(getArchivePath()));
+        store.updateRun(run.runId(), record -> record.withSchedule(schedule));
         return plan;
     }
 
