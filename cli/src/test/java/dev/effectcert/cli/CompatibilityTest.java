@@ -1,16 +1,16 @@
 package dev.effectcert.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.effectcert.cli.offline.DefectCollector;
+import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.archive.ArchiveExtractor;
-import dev.effectcert.protocol.Json;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.RunVerifier;
+import dev.effectcert.report.VerdictComparison;
 import dev.effectcert.report.VerificationKey;
-import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,9 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xml.sax.InputSource;
 
-/** Each fixture is the signed output of a real run, and is named after the harness version that wrote it. */
+/** Each fixture is the signed output of a real run, named after the harness version that wrote it and its outcome. */
 class CompatibilityTest {
     private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
 
@@ -37,37 +38,74 @@ class CompatibilityTest {
         }
     }
 
+    /** Verification reproduces each verdict of today's rules version. */
     @ParameterizedTest
     @MethodSource("listFixtures")
-    void shouldFindSameDuplicatesInIntactOutputOfEveryVersion(Path fixture) throws IOException {
-        Path output = extractFixture(fixture);
-        JsonNode stored = Json.MAPPER.readTree(output.resolve("verdict.json").toFile());
+    void shouldVerifyOutputOfEveryVersionAndFindTheSameEffects(Path fixture) throws IOException {
+        RunVerifier.Result result = RunVerifier.verifyDirectory(extractFixture(fixture), null);
 
-        RunVerifier.Result result = RunVerifier.verifyDirectory(output, null);
-        assertThat(result.problems()).isEmpty();
-        DefectCollector evidence = new DefectCollector(RunOutput.openEvidence(output));
-        Verdict judged = Judge.judgeEvidence(evidence);
-        assertThat(evidence.reportDefects()).isEqualTo(ExitCodes.PASS);
-        assertThat(judged.outcome()).isEqualTo(Outcome.FAIL);
-        assertThat(judged.counts().effects())
-                .isEqualTo(stored.at("/counts/effects").asLong());
-        assertThat(judged.counts().attempts())
-                .isEqualTo(stored.at("/counts/attempts").asLong());
+        assertThat(result.problems())
+                .as(
+                        "if the judge's results changed and %s is released, raise Verdict.RULES_VERSION and the version; then run scripts/record-fixture",
+                        fixture)
+                .isEmpty();
+        Verdict stored = result.verdict();
+        Verdict judged = result.judgedVerdict();
+        assertThat(fixture)
+                .hasFileName(stored.harnessVersion() + "-" + stored.outcome().getCode() + ".tar.gz");
+        assertThat(judged.counts().effects()).isEqualTo(stored.counts().effects());
+        assertThat(judged.counts().attempts()).isEqualTo(stored.counts().attempts());
+        if (stored.outcome() == Outcome.FAIL) {
+            assertThat(judged.outcome()).isEqualTo(Outcome.FAIL);
+        }
     }
 
-    @Test
-    void shouldReproduceVerdictOfCurrentVersion() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"pass", "fail"})
+    void shouldHaveFixtureOfCurrentVersionAndRules(String outcome) throws Exception {
         String version = XPathFactory.newDefaultInstance()
                 .newXPath()
                 .evaluate("/*/*[local-name()='version']", new InputSource("../pom.xml"));
+        Path fixture = FIXTURE_DIRECTORY.resolve(version + "-" + outcome + ".tar.gz");
 
-        Path output = extractFixture(FIXTURE_DIRECTORY.resolve(version + ".tar.gz"));
+        assertThat(fixture).as("run scripts/record-fixture").exists();
+        assertThat(Verdict.decodeJson(Files.readAllBytes(extractFixture(fixture).resolve("verdict.json")))
+                        .rulesVersion())
+                .as("run scripts/record-fixture, after raising the version if %s is released", version)
+                .isEqualTo(Verdict.RULES_VERSION);
+    }
 
-        assertThat(RunVerifier.verifyDirectory(output, null).problems())
-                .as(
-                        "the plan, the judge or a format changed: run scripts/record-fixture, after raising the version if %s is released",
-                        version)
-                .isEmpty();
+    /** Its engine runs completed workflows' last steps again after a restart, which rules version 1 excused. */
+    @Test
+    void shouldFailTheWrongPassOfRulesVersion1() throws IOException {
+        RunVerifier.Result result =
+                RunVerifier.verifyDirectory(extractFixture(FIXTURE_DIRECTORY.resolve("0.1.0-pass.tar.gz")), null);
+
+        assertThat(VerdictComparison.describeChanges(result.verdict(), result.judgedVerdict())
+                        .getFirst())
+                .startsWith("OUTCOME CHANGED: pass -> fail")
+                .contains("=unjustified-repeat");
+    }
+
+    @Test
+    void shouldRefuseRebuiltScheduleThatTheVerdictDoesNotName() throws IOException {
+        Path output = extractFixture(FIXTURE_DIRECTORY.resolve("0.1.0-fail.tar.gz"));
+        Bundle evidence = RunOutput.openEvidence(output);
+        RunOutput.checkSchedule(output, evidence);
+        Path verdictFile = output.resolve("verdict.json");
+        Files.writeString(
+                verdictFile,
+                Files.readString(verdictFile).replace(evidence.getPlan().computeScheduleDigest(), "sha256:0"));
+
+        assertThatThrownBy(() -> RunOutput.checkSchedule(output, evidence))
+                .hasMessageContaining("has scheduleDigest sha256:0");
+    }
+
+    /** Stored verdicts are decoded into today's types. */
+    @Test
+    void shouldKnowEveryReleasedReason() throws IOException {
+        assertThat(Stream.of(Reason.values()).map(Reason::getCode))
+                .containsAll(Files.readAllLines(Path.of("src/test/resources/released-reasons.txt")));
     }
 
     @ParameterizedTest

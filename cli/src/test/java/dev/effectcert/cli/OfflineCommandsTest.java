@@ -2,6 +2,7 @@ package dev.effectcert.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
@@ -11,6 +12,7 @@ import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -27,7 +29,11 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.Signature;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -139,14 +145,53 @@ class OfflineCommandsTest {
     }
 
     @Test
-    void shouldExit2OnlyWhileUnreproducedOutputOfOtherVersionIsIntact() throws IOException {
+    void shouldIgnoreProseAndPrintTodaysWording() throws IOException {
         signVerdict(Files.readString(directory.resolve("verdict.json"))
-                .replace("\"summary\" : \"", "\"summary\" : \"Older wording: ")
+                .replaceAll("(\"(summary|message)\" : \")", "$1Older wording: ")
                 .getBytes(StandardCharsets.UTF_8));
-        assertThat(runCommand(2, "verify")).contains("NOT REPRODUCED", "needs effectcert test", "[summary]");
+
+        assertThat(runCommand(0, "verify"))
+                .contains("judge to the same verdict")
+                .doesNotContain("Older wording");
+    }
+
+    @Test
+    void shouldPrintWhatTodaysRulesMakeOfAnOlderPass() throws IOException {
+        ObjectNode verdict = (ObjectNode)
+                Json.MAPPER.readTree(directory.resolve("verdict.json").toFile());
+        verdict.put("outcome", "pass").put("certifying", true).remove("rulesVersion");
+        verdict.get("requirements")
+                .forEach(row -> ((ObjectNode) row).put("status", "met").put("reason", "satisfied"));
+        signVerdict(Json.encode(verdict));
+
+        assertThat(runCommand(0, "verify"))
+                .contains("follows rules version 1", "NO LONGER CERTIFYING: pass (run run,")
+                .containsPattern(
+                        "(?m)^OUTCOME CHANGED: pass -> runner_blocked \\(run run, rules version 1 -> \\d+\\) evidence-complete=\\S+")
+                .containsPattern("(?m)^  evidence-complete: met \\(satisfied\\) -> runner_blocked");
 
         Files.writeString(directory.resolve("junit.xml"), "");
         assertThat(runCommand(1, "verify")).contains("NOT VERIFIED", "junit.xml was altered");
+    }
+
+    @Test
+    void shouldExit2ForNewerRulesOnlyIfTheyAreSigned() throws Exception {
+        KeyPair keys = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+        Files.writeString(
+                directory.resolve("public-key.pem"),
+                "-----BEGIN PUBLIC KEY-----\n"
+                        + Base64.getEncoder().encodeToString(keys.getPublic().getEncoded())
+                        + "\n-----END PUBLIC KEY-----\n");
+        byte[] certificate = "{\"formatVersion\": 1, \"rulesVersion\": 99, \"fileDigests\": {}, \"newField\": 1}"
+                .getBytes(StandardCharsets.UTF_8);
+        Files.write(directory.resolve("certificate.json"), certificate);
+        assertThat(runCommand(1, "verify")).contains("signature is invalid");
+
+        Signature signature = Signature.getInstance("Ed25519");
+        signature.initSign(keys.getPrivate());
+        signature.update(certificate);
+        Files.write(directory.resolve("certificate.sig"), signature.sign());
+        assertThat(runCommand(2, "verify")).contains("needs a newer effectcert", "has rulesVersion 99");
     }
 
     private void signVerdict(byte[] json) throws IOException {

@@ -2,6 +2,7 @@ package dev.effectcert.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.protocol.Sha256;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -36,6 +37,7 @@ class RunVerifierTest {
                 "certificate.json",
                 "certificate.sig",
                 "evidence/run.json",
+                "evidence/schedule.json",
                 "evidence/seals.json",
                 "evidence/agent0-lane0-shard0.stream");
     }
@@ -113,6 +115,35 @@ class RunVerifierTest {
         Files.write(directory.resolve("certificate.sig"), SampleRun.KEY.signMessage(Files.readAllBytes(file)));
 
         assertThat(listProblems()).singleElement().asString().contains(expectedProblem);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'\"fail\"', '\"pass\"', differing fields: [outcome]",
+        "'\"seed\" : 1', '\"seed\" : 2', differing fields: [seed]",
+        "'sha256:0\"', 'sha256:1\"', differing fields: [buildDigest]"
+    })
+    void shouldRejectOlderVerdictThatNoRulesCouldGive(String target, String replacement, String expectedProblem)
+            throws IOException {
+        String json = Files.readString(directory.resolve("verdict.json"))
+                .replaceFirst("\"rulesVersion\" : \\d+,", "")
+                .replace(target, replacement);
+        RunOutput.writeFiles(directory, json.getBytes(StandardCharsets.UTF_8), SampleRun.KEY, SampleRun.COMMANDS);
+
+        assertThat(listProblems()).singleElement().asString().contains(expectedProblem);
+    }
+
+    @Test
+    void shouldTellNewerBundleFormatFromAlteredOne() throws IOException {
+        Path index = Files.writeString(directory.resolve("evidence/seals.json"), "{\"formatVersion\":99}");
+        assertThat(RunVerifier.verifyDirectory(directory, null).isUnsupported()).isFalse();
+
+        Path file = directory.resolve("certificate.json");
+        Files.writeString(file, Files.readString(file).replace(verdict.evidenceDigest(), Sha256.digestFile(index)));
+        Files.write(directory.resolve("certificate.sig"), SampleRun.KEY.signMessage(Files.readAllBytes(file)));
+
+        assertThat(RunVerifier.verifyDirectory(directory, null).isUnsupported()).isTrue();
+        assertThat(listProblems()).singleElement().asString().contains("seals.json has formatVersion 99");
     }
 
     private List<String> listProblems() throws IOException {

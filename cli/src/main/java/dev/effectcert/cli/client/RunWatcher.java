@@ -1,9 +1,9 @@
 package dev.effectcert.cli.client;
 
-import dev.effectcert.lab.api.RunState;
 import dev.effectcert.cli.terminal.ProgressPrinter;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.client.LabClient;
 import java.io.IOException;

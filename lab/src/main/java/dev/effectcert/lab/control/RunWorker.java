@@ -1,6 +1,5 @@
 package dev.effectcert.lab.control;
 
-import dev.effectcert.lab.queue.RunPlans;
 import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunProgress;
@@ -11,6 +10,7 @@ import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.queue.Allocation;
+import dev.effectcert.lab.queue.RunPlans;
 import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.registry.RunRegistration;
@@ -91,7 +91,8 @@ final class RunWorker {
         Build build = lab.builds().getBuild(spec.archiveDigest());
         Optional<RunRegistration> stored = lab.coordinator().registry().getRun(spec.runId());
         RunRegistration registration = stored.orElseGet(() -> createRegistration(build));
-        Plan plan = new RunPlans(lab.store(), lab.archives(), scratch).loadPlan(registration.description(), stored.isPresent());
+        Plan plan = new RunPlans(lab.store(), lab.archives(), scratch)
+                .loadPlan(registration.description(), stored.isPresent());
         try (ArchivedRunFiles files = new ArchivedRunFiles(lab, spec, build, plan, scratch);
                 RunExecution current = new RunExecution(lab.coordinator(), registration, files, this::acceptProgress)) {
             execution = current;

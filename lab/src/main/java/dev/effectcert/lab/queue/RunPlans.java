@@ -1,11 +1,11 @@
 package dev.effectcert.lab.queue;
 
-import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.lab.queue.RunArchives.Archive;
+import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.migration.Version1Migration;
 import dev.effectcert.protocol.InvalidInputException;

@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.agent.process.PortReservation;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.StorageUsage;
 import dev.effectcert.lab.api.Submission;
+import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.queue.RunArchives.Archive;
+import dev.effectcert.lab.store.ArchiveReplica;
+import dev.effectcert.lab.store.ArchiveStore;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.registry.RegistryMember;
@@ -43,6 +51,10 @@ class StoresTest {
     private RunStore runs;
     private BuildStore builds;
     private StorageQuota quota;
+    private ArchiveStore archives;
+
+    @TempDir
+    Path scratchParent;
 
     @BeforeEach
     void startRegistry(@TempDir Path directory) throws Exception {
@@ -57,8 +69,10 @@ class StoresTest {
             JsonServer server = addResource(new JsonServer(vertx, credentials, members.get(index)));
             addResource(RegistryMember.start(
                     vertx, credentials, server, members, index, directory.resolve("member-" + index)));
+            addResource(new ArchiveReplica(server, directory.resolve("archives-" + index)));
             server.start();
         }
+        archives = addResource(new ArchiveStore(vertx, credentials, members));
         registry = addResource(new RegistryClient(vertx, credentials, members, Duration.ofMinutes(1)));
         startEpoch();
     }
@@ -88,6 +102,42 @@ class StoresTest {
         finishRun("late", 0);
         assertThat(runs.cancelRun("late").getId()).isEqualTo("late-attempt2");
         assertThat(runs.listQueue()).isEmpty();
+    }
+
+    @Test
+    void shouldGiveSuccessorTheArchivedScheduleAndDeleteItOnlyWithItsOwnRun() throws Exception {
+        Build build = storeBuild("red", "build", 20);
+        Profile profile = Profiles.load(Profiles.QUICK);
+        startRun("first", build);
+        startRun("second", build);
+        String expectedDigest = loadPlan("first", 1, profile, false).computeScheduleDigest();
+        loadPlan("second", 1, profile, false);
+        startEpoch();
+
+        // Another seed makes the successor's planner draw another schedule.
+        assertThat(loadPlan("first", 2, profile, true).computeScheduleDigest()).isEqualTo(expectedDigest);
+        assertThat(runs.getRun("first").listPurgedArchives()).isEmpty();
+        finishRun("first", 0);
+        assertThat(runs.getRun("first").listPurgedArchives())
+                .hasSize(1)
+                .doesNotContainAnyElementsOf(
+                        runs.getRun("second").listStoredArchives().toList());
+    }
+
+    @Test
+    void shouldRejectOnlyUnregisteredRunThatThePlannerNoLongerAccepts() throws Exception {
+        startRun("run", storeBuild("red", "build", 20));
+        Profile profile = Profiles.parseYaml("profile", "{extends: quick, guarantees: [at-most-once]}");
+
+        assertThat(loadPlan("run", 1, profile, true).getWorkflows()).hasSize(profile.workflows());
+        assertThatThrownBy(() -> loadPlan("run", 1, profile, false))
+                .isInstanceOf(RunPlans.RejectedRunException.class)
+                .hasMessageContaining("guarantee");
+        runs.updateRun("run", run -> run.withRejection("cause"));
+        startEpoch();
+        assertThat(runs.getRun("run").getState()).isEqualTo(RunState.CANCELLED);
+        assertThat(runs.getRun("run").rejection()).isEqualTo("cause");
+        assertThat(runs.listUnfinishedRuns()).isEmpty();
     }
 
     @Test
@@ -174,6 +224,14 @@ class StoresTest {
     private <T extends AutoCloseable> T addResource(T resource) {
         resources.push(resource);
         return resource;
+    }
+
+    private Plan loadPlan(String runId, long seed, Profile profile, boolean isRegistered) throws Exception {
+        Manifest manifest = createBuild("red", "build").manifest();
+        try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
+            return new RunPlans(runs, archives, scratch)
+                    .loadPlan(new RunDescription(runId, "", "", seed, manifest, profile, 1, 1, 1), isRegistered);
+        }
     }
 
     private void startEpoch() {
