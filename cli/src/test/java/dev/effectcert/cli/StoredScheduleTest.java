@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StoredScheduleTest {
     private static final byte[] SCHEDULE = """
             {"settings": {
-               "certifying": true,
+               "certifying": true, "gatedSteps": [1],
                "thresholds": {"quietWindow": "PT7S", "drainDeadline": "PT9S", "stall": "PT0.3S", "serviceDelay": "PT0.1S"},
                "payloads": {"baseSeed": 0, "keyCount": 1, "keySkew": 0.0, "sizeWeights": {"8": 1}}},
              "groups": [{"index": 0, "firstHost": 0, "hostCount": 8}],
@@ -75,6 +75,7 @@ class StoredScheduleTest {
         assertThat(verdict.outcome()).isEqualTo(Outcome.FAIL);
         assertThat(verdict.certifying()).isTrue();
         assertThat(verdict.timings().quietWindowMs()).isEqualTo(7000);
+        assertThat(evidence.getPlan().isGated(1)).isTrue();
         assertThat(evidence.getPlan().getPayload(1)).isEqualTo("key-0-ke");
         assertThat(verdict.scheduleDigest())
                 .isEqualTo(Sha256.digestBytes(SCHEDULE))

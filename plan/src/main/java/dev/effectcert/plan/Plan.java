@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,7 +28,7 @@ public final class Plan {
     private final int[] firstSteps;
     private final int stepCount;
     private final int controlStepCount;
-    private final Set<Integer> gatedSteps = new HashSet<>();
+    private final Set<Integer> gatedSteps;
 
     private Plan(
             Profile profile,
@@ -52,12 +53,7 @@ public final class Plan {
                 .takeWhile(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL)
                 .mapToInt(PlannedWorkflow::stepCount)
                 .sum();
-        scenariosAndSpares.forEach(scenario -> gatedSteps.add(scenario.step()));
-        // A gate entry shows each racer that runs the body, even if their effects have equal ids.
-        getRaces().forEach(race -> gatedSteps.add(race.step()));
-        getFaults().stream()
-                .filter(fault -> fault.anchor() == Fault.Anchor.AFTER_CLAIM)
-                .forEach(fault -> gatedSteps.add(fault.step()));
+        gatedSteps = new HashSet<>(settings.gatedSteps());
     }
 
     /**
@@ -74,7 +70,21 @@ public final class Plan {
     /** Creates the plan of another planner's {@code schedule}. {@code digester} computes its schedule digest. */
     public static Plan fromSchedule(
             long seed, Profile profile, Manifest manifest, Schedule schedule, Function<Plan, String> digester) {
-        return new Plan(profile, manifest, PlanSettings.derive(seed, profile, manifest), schedule, digester);
+        SortedSet<Integer> gatedSteps = schedule.collectAnchoredSteps();
+        // A gate entry shows each racer that runs the body, even if their effects have equal ids.
+        schedule.races().forEach(race -> gatedSteps.add(race.step()));
+        return fromSchedule(seed, profile, manifest, schedule, gatedSteps, digester);
+    }
+
+    public static Plan fromSchedule(
+            long seed,
+            Profile profile,
+            Manifest manifest,
+            Schedule schedule,
+            SortedSet<Integer> gatedSteps,
+            Function<Plan, String> digester) {
+        return new Plan(
+                profile, manifest, PlanSettings.derive(seed, profile, manifest, gatedSteps), schedule, digester);
     }
 
     /**

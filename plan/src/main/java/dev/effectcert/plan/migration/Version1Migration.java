@@ -1,5 +1,6 @@
 package dev.effectcert.plan.migration;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.ScenarioPlanner;
@@ -18,11 +19,25 @@ public final class Version1Migration {
 
     /** The plan's schedule digest is the one in the run's verdict. Whether it is certifying follows today's criteria. */
     public static Plan rebuildPlan(long seed, Profile profile, Manifest manifest) {
-        Schedule schedule = new ScheduleBuilder(seed, profile, manifest).buildSchedule((groups, draft, random) -> {
+        // Format 1 had no race within a host that declares one executor.
+        Profile drawnProfile = manifest.host().executors() > 1 ? profile : removeWithinHostRaces(profile);
+        Schedule schedule = new ScheduleBuilder(seed, drawnProfile, manifest).buildSchedule((groups, draft, random) -> {
             Version1Scheduler scheduler = new Version1Scheduler(manifest, groups, draft, random);
             return new ScenarioPlanner.Result(
                     scheduler.addScenarios(profile.faults().stagedRounds()), scheduler.addSpareRounds());
         });
-        return Plan.fromSchedule(seed, profile, manifest, schedule, _ -> Sha256.digestBytes(Json.encode(schedule)));
+        return Plan.fromSchedule(
+                seed,
+                profile,
+                manifest,
+                schedule,
+                schedule.collectAnchoredSteps(),
+                _ -> Sha256.digestBytes(Json.encode(schedule)));
+    }
+
+    private static Profile removeWithinHostRaces(Profile profile) {
+        ObjectNode settings = Json.MAPPER.valueToTree(profile);
+        settings.withObjectProperty("races").put("withinHost", 0);
+        return Json.MAPPER.convertValue(settings, Profile.class);
     }
 }

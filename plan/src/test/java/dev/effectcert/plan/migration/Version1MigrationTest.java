@@ -10,6 +10,8 @@ import dev.effectcert.protocol.manifest.Manifest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +62,14 @@ class Version1MigrationTest {
         assertThat(rebuildPlan("leases", "quick").getPayload(step))
                 .startsWith(expectedPrefix)
                 .hasSize(expectedLength);
+    }
+
+    @Test
+    void shouldRebuildReleasedGatedSteps() throws IOException {
+        Plan plan = rebuildPlan("branches", "groups");
+
+        assertThat(IntStream.range(0, plan.getStepCount()).filter(plan::isGated).sum())
+                .isEqualTo(87096);
     }
 
     /** The inputs are in their stored form, so that they follow neither today's built-in profiles nor its validation. */
