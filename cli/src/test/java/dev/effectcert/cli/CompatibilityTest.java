@@ -84,7 +84,8 @@ class CompatibilityTest {
         assertThat(VerdictComparison.describeChanges(result.verdict(), result.judgedVerdict())
                         .getFirst())
                 .startsWith("OUTCOME CHANGED: pass -> fail")
-                .contains("=unjustified-repeat");
+                .contains("single-effect=unjustified-repeat")
+                .doesNotContain("parallel-branches");
     }
 
     @Test

@@ -56,7 +56,7 @@ public final class VerdictComparison {
             lines.add("Same outcome: %s (%s)".formatted(stored.outcome().getCode(), rules));
         } else {
             String causes = judged.requirements().stream()
-                    .filter(row -> Outcome.fromStatuses(List.of(row.status())) != Outcome.PASS)
+                    .filter(row -> row.status() != Status.MET && row.status() != Status.INAPPLICABLE)
                     .map(row -> " " + row.id().getCode() + "=" + row.reason().getCode())
                     .collect(Collectors.joining());
             lines.add("OUTCOME CHANGED: %s -> %s (%s)%s"
