@@ -104,6 +104,11 @@ class LeaseExpiryRuleTest {
     }
 
     @Test
+    void shouldNotExplainByAnAgedLeaseARepeatLongAfterItsOwnerResumed() {
+        scriptRepeat(4000).injectFault(PAUSE, A, -5000, -5).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @Test
     void shouldExplainADisplacedOwnerThatFinishesItsStepAfterCompletion() {
         scriptStep()
                 .injectFault(PAUSE, A, 5, 9000)

@@ -43,7 +43,7 @@ public final class ScenarioRunner {
         Collection<List<Scenario>> scenariosByPair = selectOwnScenarios(
                         context.plan().getScenarios())
                 .filter(scenario -> !scenario.kind().sharesServiceCrash())
-                .sorted(Comparator.comparing(scenario -> !endsProcess(scenario)))
+                .sorted(Comparator.comparingInt(ScenarioRunner::getRankInPair))
                 .collect(Collectors.groupingBy(scenario -> Math.min(scenario.owner(), scenario.rival())))
                 .values();
         AtomicReference<@Nullable String> abandonCause = new AtomicReference<>();
@@ -102,10 +102,18 @@ public final class ScenarioRunner {
                 .toList();
     }
 
-    /** These run first, so that no later scenario kills a displaced owner that is slow to continue. */
-    private static boolean endsProcess(Scenario scenario) {
+    /**
+     * Crashes and stops run first, so that none kills a displaced owner that is slow to continue. Pauses and partitions
+     * run last, because a lease that they have aged would excuse a repeat in the next scenario.
+     */
+    private static int getRankInPair(Scenario scenario) {
         Fault fault = scenario.fault();
-        return fault != null && (fault.kind() == Fault.Kind.CRASH || fault.kind() == Fault.Kind.STOP);
+        return switch (fault == null ? null : fault.kind()) {
+            case CRASH, STOP -> 0;
+            case null -> 1;
+            case LOST_REPLY, WITHHELD_ACK -> 1;
+            case PAUSE, PARTITION -> 2;
+        };
     }
 
     private Optional<String> runInOrder(List<Scenario> scenarios, Predicate<Scenario> condition) {

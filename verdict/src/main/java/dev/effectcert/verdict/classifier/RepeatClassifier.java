@@ -2,6 +2,7 @@ package dev.effectcert.verdict.classifier;
 
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
@@ -77,7 +78,9 @@ public final class RepeatClassifier {
                 .collect(Collectors.joining(", "));
         boolean isAvoidable = losses.stream().anyMatch(loss -> loss.type().isAvoidable());
         String scenario = history.plan().getScenariosAndSpares().stream()
-                .filter(candidate -> candidate.step() == step.getStep())
+                .filter(candidate -> candidate.step() == step.getStep()
+                        && history.log().listEvents(ScenarioEnded.class).stream()
+                                .anyMatch(end -> end.event().scenario() == candidate.id()))
                 .map(candidate -> "in scenario " + candidate.name() + ", ")
                 .findFirst()
                 .orElse("");

@@ -22,7 +22,7 @@ final class LeaseExpiryRule implements LossRule {
         Stream<Loss> ofAgedLease = interruptions
                 .findExpiry(findEarliestTakeoverNs(handover))
                 .filter(expiry ->
-                        handover.certainty() == Certainty.POSSIBLE || wasJustInterrupted(handover, expiry.timeNs()))
+                        handover.certainty() == Certainty.POSSIBLE || isAgedLeaseCredible(handover, expiry.timeNs()))
                 .map(expiry -> Loss.createSingleUse(Loss.Type.LEASE_EXPIRY, expiry.timeNs(), expiry.cause()))
                 .stream();
         return Stream.concat(ofNewLease, ofAgedLease);
@@ -52,11 +52,18 @@ final class LeaseExpiryRule implements LossRule {
         return Math.min(claimNs + timeouts.takeoverNs(), Math.max(runningNs, renewalNs + timeouts.takeoverNs()));
     }
 
-    /** A host that has been running for longer has probably renewed its lease. */
-    private static boolean wasJustInterrupted(Handover handover, long timeNs) {
-        TimeRange recent = new TimeRange(timeNs - handover.timeouts().stallNs(), timeNs);
-        return streamInterruptions(handover.owner())
-                .anyMatch(interruption -> interruption.period().overlapsRange(recent));
+    /** A host that is running again soon renews its lease, so the expiry and the takeover must both follow closely. */
+    private static boolean isAgedLeaseCredible(Handover handover, long expiryNs) {
+        EngineTimeouts timeouts = handover.timeouts();
+        return wasInterrupted(handover.owner(), expiryNs, timeouts.stallNs())
+                && (handover.deadlineNs() == TimeRange.INFINITY_NS
+                        || wasInterrupted(handover.owner(), handover.deadlineNs(), timeouts.takeoverNs()));
+    }
+
+    private static boolean wasInterrupted(Ownership owner, long endNs, long durationNs) {
+        TimeRange range = new TimeRange(endNs - durationNs, endNs);
+        return streamInterruptions(owner)
+                .anyMatch(interruption -> interruption.period().overlapsRange(range));
     }
 
     private static Stream<Disturbance> streamInterruptions(Ownership owner) {

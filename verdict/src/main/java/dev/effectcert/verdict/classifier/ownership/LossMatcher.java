@@ -161,7 +161,7 @@ final class LossMatcher {
         if (claimNs > owner.exitNs()) {
             return List.of();
         }
-        Handover handover = new Handover(owner, claimNs, successor, timeouts, certainty);
+        Handover handover = new Handover(owner, claimNs, deadlineNs, successor, timeouts, certainty);
         long limitNs = Math.min(deadlineNs, owner.findSettlementNs(timeouts));
         return LossRule.ALL.stream()
                 .flatMap(rule -> rule.streamLosses(handover))
