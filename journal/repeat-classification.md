@@ -1,5 +1,7 @@
 # Classifying the repeats of an effectively-once engine
 
+This rule was replaced by the [ownership model](ownership-model.md).
+
 ## Problem
 
 A correct effectively-once engine runs a step again after a crash or an expired lease. A broken one runs it again after a

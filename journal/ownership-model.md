@@ -1,0 +1,59 @@
+# Matching repeats to lost executions
+
+## Problem
+
+The [first classifier](repeat-classification.md) asked whether any fault overlapped a step's window, and gave each fault a capacity. Nine
+broken engines modelled on public bug reports were run against it: none failed, seven passed, and one of those reran 20 completed
+workflows. A correct engine on a slow store failed on 3 of 4 seeds. Ten short histories showed the same from the other side:
+
+| Why it was wrong | History |
+|---|---|
+| The window never closed | The services went down 5 s after the workflow completed, and that excused a rerun |
+| A cause could follow the repeat, or touch only the repeat | B repeats A, and B's own crash or stop excuses it |
+| Causes were pooled | A and the services crash together, which gives capacity for two successors of one execution |
+| Any lease fault counted, however short | A pause of 1 ms |
+| A held gate counted as a stall | An engine without heartbeats loses a healthy owner's step |
+| An unconfirmed fault made a failure undetermined | |
+| The store's latency was invisible | Every late repeat without a fault was undetermined, and an early one under a workflow lease failed |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add a condition for each history | Rejected unbuilt. The old rule was already eleven such patches, and each new engine had needed another |
+| Bipartite matching of repeats to losses | Accepts two successors of one execution that had two losses, and cannot express that a successor's claim follows its predecessor's loss |
+| A chain in the order of first records | Fails a paused owner that delivers after its successor, which Temporal does |
+| A search over orders that carries the earliest claim forward (chosen) | Decides all ten histories. It is exponential only when many executions have losses; a chain of 100 takes 100 tries |
+
+Carrying the claim time forward replaces capacities. A long partition explains one more repeat for each `ackTimeout` because each new
+timeout has to start after the last one, not because a formula says so. Only instantaneous losses need a "used" mark.
+
+Each kind of loss is one class. The same search runs under two certainties, so all doubt is in one table (`docs/losses.md`).
+
+## Decisions inside the model
+
+- **Whose clock.** Projecting every record onto one agent adds the round-trip uncertainty even between two records of one remote agent,
+  and a crash 1 ms after an attempt is then unprovable. Each ownership is on its executor's own clock, and only the bounds cross agents.
+- **Half a lease.** The contract bounds a takeover from the claim, not from the cut-off: db-scheduler declares 5 s and can take over 4 s
+  after the last heartbeat that it could have sent. So the interruption must only fill half of a lease, and a quarter is doubt. Both shares are
+  judgments, not measurements.
+- **Long polls.** A host with a long poll always has a request waiting, which would excuse everything. Learning the shapes in the control
+  phase fails, because that phase can be shorter than one poll. The quiet window is fault-free, idle and at least 5 s long, and the judge
+  already has it.
+- **Pools and pipelines.** The proxy cannot see a wait for a pooled connection, or the depth of an unframed pipeline. The harness's own status
+  requests can. They count only as doubt, since otherwise a slow status endpoint would buy excuses.
+- **Aged leases against displaced owners.** A Quartz node that resumes and claims under an expired node lease is correct. An owner that resumes,
+  ignores the conflict and runs the next steps is not. Both show a long pause just before the execution. Forbidding claims inside a pause fails
+  Temporal, whose pending poll takes a task while the worker is stopped. What separates them is that the displaced owner sent the
+  dependency itself after its successor had begun the step, so that bounds the aged lease and nothing else.
+- **A stop and its exit** are two losses. An exit is recorded late, so it is dated back by the stall threshold, but never before the host's
+  own attempt. Without that limit a draining host that sends and exits 10 ms later would be excused by its exit.
+
+## Wrong guesses
+
+- An aged lease was first allowed to explain a repeat at any later time. On the first real run an engine without heartbeats passed: its slow
+  step began 25 ms after a partition of the same host, and was repeated 4.1 s later. The takeover must now follow within a lease, and each pair
+  of hosts runs its pauses and partitions last.
+- Any late ack counted as a failed attempt, although with an `ackTimeout` of 30 s an ack that is 1 s late is recorded too.
+- A saved delivery was first allowed to precede its dependency for any restarted host, which made every repeat by such a host undetermined in
+  workflows that were alive at its crash. It now needs that host to have been late with the dependency too.
