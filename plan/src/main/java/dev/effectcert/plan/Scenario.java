@@ -1,5 +1,6 @@
 package dev.effectcert.plan;
 
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,15 @@ public record Scenario(
         int rival,
         @Nullable Fault fault,
         @Nullable Fault successorFault) {
+
+    /** Returns the branch that runs beside {@code step}, if the workflow is branched. */
+    public OptionalInt findSibling(Plan plan) {
+        PlannedWorkflow planned = plan.getWorkflows().get(workflow);
+        int firstBranch = planned.firstStep() + 1;
+        return planned.branched()
+                ? OptionalInt.of(step == firstBranch ? firstBranch + 1 : firstBranch)
+                : OptionalInt.empty();
+    }
 
     public enum Kind {
         /**

@@ -6,6 +6,8 @@ import dev.effectcert.plan.Partition.Target;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Timings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -30,6 +32,19 @@ final class ScenarioCatalog {
             this(kind, fault, 0);
         }
 
+        /** Estimates how long a correct engine takes over this scenario. It only serves to balance the pairs. */
+        Duration estimateDuration(Timings timings) {
+            Duration overrunTime = Plan.computeOverrunTime(timings);
+            Duration liveOwnerHold = ScenarioHold.createForLiveOwner(timings).duration();
+            if (fault == null || fault.kind() == Fault.Kind.LOST_REPLY) {
+                return kind == Scenario.Kind.SLOW_STEP ? liveOwnerHold : overrunTime.dividedBy(4);
+            }
+            boolean awaitsRecoveryDeadline = timings.takeoverTimeout() == null
+                    ? fault.kind() != Fault.Kind.PARTITION
+                    : fault.kind() == Fault.Kind.STOP && kind == Scenario.Kind.FAULT;
+            return fault.anchor() == Anchor.AFTER_CLAIM && awaitsRecoveryDeadline ? liveOwnerHold : overrunTime;
+        }
+
         /** Returns a name such as {@code slow-step}, {@code branch-crash/2} or {@code pause/after-claim}. */
         String formatName() {
             List<Object> parts = new ArrayList<>();
@@ -50,7 +65,7 @@ final class ScenarioCatalog {
 
     private ScenarioCatalog() {}
 
-    /** Lists the scenarios of one round, in an order that takes each of four pairs about equally long. */
+    /** Lists the scenarios of one round. */
     static List<Template> listTemplates(Manifest manifest) {
         List<Template> templates = new ArrayList<>();
         for (Anchor anchor : STEP_ANCHORS) {

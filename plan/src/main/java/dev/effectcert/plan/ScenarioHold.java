@@ -28,6 +28,14 @@ public record ScenarioHold(Duration duration, boolean isContended, boolean endsA
                 true);
     }
 
+    /**
+     * Returns the hold at the gate after a restart of the rival or the services. Recovery at start-up may run after
+     * readiness, and may only release the claim for a dispatch to take.
+     */
+    public static ScenarioHold createForRestart(Plan plan) {
+        return new ScenarioHold(plan.getStartupRecoveryTime(), true, true);
+    }
+
     /** Returns the hold of the scenario of kind {@code FAULT} with {@code fault}. A stop's also ends with its target. */
     public static ScenarioHold createForFault(Plan plan, Fault fault) {
         Timings timings = plan.getManifest().timings();

@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Assigns the scenarios of {@link ScenarioCatalog} and their spares to hosts. */
 final class ScenarioScheduler {
@@ -68,16 +69,38 @@ final class ScenarioScheduler {
         List<List<Integer>> hostOrders = groups.stream()
                 .map(group -> group.drawHosts(random, group.hostCount()))
                 .toList();
-        int[] countsByGroup = new int[groups.size()];
+        // Each round takes the longest scenarios first, and gives each to the pair with the least work so far.
+        long[][] workByPair =
+                hostOrders.stream().map(hosts -> new long[hosts.size() / 2]).toArray(long[][]::new);
+        long[] estimatesMs = templates.stream()
+                .mapToLong(template ->
+                        template.estimateDuration(manifest.timings()).toMillis())
+                .toArray();
+        List<Integer> longestFirst = IntStream.range(0, templates.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(index -> -estimatesMs[index]))
+                .toList();
         for (int round = 0; round < roundCount; round++) {
+            int[] pairs = new int[templates.size()];
+            for (int index : longestFirst) {
+                long[] workMs = workByPair[(index + round) % groups.size()];
+                pairs[index] = findLeastIndex(workMs);
+                workMs[pairs[index]] += estimatesMs[index];
+            }
             for (int index = 0; index < templates.size(); index++) {
                 HostGroup group = groups.get((index + round) % groups.size());
                 List<Integer> hosts = hostOrders.get(group.index());
-                int pair = countsByGroup[group.index()]++ % (hosts.size() / 2);
-                int ownerPosition = 2 * pair + random.nextInt(2);
+                int ownerPosition = 2 * pairs[index] + random.nextInt(2);
                 addScenario(templates.get(index), group, hosts.get(ownerPosition), hosts.get(ownerPosition ^ 1));
             }
         }
+    }
+
+    private static int findLeastIndex(long[] values) {
+        return IntStream.range(0, values.length)
+                .boxed()
+                .min(Comparator.comparingLong(index -> values[index]))
+                .orElseThrow();
     }
 
     private void addJointCrashScenarios(HostGroup group, Set<Scenario.Kind> kinds) {

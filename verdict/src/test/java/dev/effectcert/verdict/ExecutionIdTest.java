@@ -9,9 +9,13 @@ import static dev.effectcert.verdict.Reason.EXECUTION_ID_REUSED;
 import static dev.effectcert.verdict.Requirement.STABLE_IDENTITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -72,7 +76,18 @@ class ExecutionIdTest {
     }
 
     private static Map<Requirement, Reason> judgeWithIds(Function<Attempt, String> executionId) {
-        return History.create()
+        History history = History.create();
+        // A body's gate entry has the id of its effect.
+        BiFunction<Integer, Sender, String> toId =
+                (step, sender) -> executionId.apply(new PassingRun(history).createAttempt(step, sender, "first"));
+        return history.replaceEvents(
+                        GateEntered.class,
+                        entry ->
+                                new GateEntered(entry.step(), entry.sender(), toId.apply(entry.step(), entry.sender())))
+                .replaceEvents(
+                        GateOpened.class,
+                        opening -> new GateOpened(
+                                opening.step(), opening.sender(), toId.apply(opening.step(), opening.sender())))
                 .replaceEvents(
                         Attempt.class,
                         attempt -> attempt.sender().isEngineHost()

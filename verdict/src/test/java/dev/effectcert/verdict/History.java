@@ -77,13 +77,27 @@ final class History {
         return TimeUnit.MILLISECONDS.toNanos(timeMs - 2 * SETUP_MS + agent * 777_000L);
     }
 
+    static long getTimeMs(EvidenceRecord record) {
+        return TimeUnit.NANOSECONDS.toMillis(
+                record.timeNs() - readClockNs(record.id().agent(), 0));
+    }
+
     History addEvents(long timeMs, int agent, Event... events) {
         Stream.of(events).forEach(event -> entries.add(new Entry(timeMs, agent, event)));
         return this;
     }
 
+    /** Also removes the ack anomalies of the attempts that it removes. */
     <E extends Event> History removeEvents(Class<E> type, Predicate<E> condition) {
-        entries.removeIf(entry -> type.isInstance(entry.event) && condition.test(type.cast(entry.event)));
+        Predicate<Entry> isRemoved = entry -> type.isInstance(entry.event) && condition.test(type.cast(entry.event));
+        List<Entry> removedEntries = entries.stream().filter(isRemoved).toList();
+        entries.removeIf(entry -> isRemoved.test(entry)
+                || (entry.event instanceof AckAnomaly anomaly
+                        && removedEntries.stream()
+                                .anyMatch(removed -> removed.event instanceof Attempt attempt
+                                        && attempt.step() == anomaly.step()
+                                        && TimeUnit.MILLISECONDS.toNanos(entry.timeMs - removed.timeMs)
+                                                == anomaly.delayNs())));
         return this;
     }
 

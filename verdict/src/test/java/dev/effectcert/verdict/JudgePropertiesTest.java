@@ -4,7 +4,6 @@ import static dev.effectcert.plan.Fault.Kind.CRASH;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.REMOTE;
-import static dev.effectcert.verdict.History.SETUP_MS;
 import static dev.effectcert.verdict.Requirement.EVIDENCE_COMPLETE;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +17,9 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -28,13 +29,16 @@ class JudgePropertiesTest {
     void shouldNeverCountARetryAsADuplicate(@ForAll Guarantee guarantee, @ForAll long seed) {
         var random = new Random(seed);
         var history = History.create(guarantee);
+        Map<Integer, Long> lastAttemptsMs = history.listRecords().stream()
+                .filter(record -> record.event() instanceof Attempt)
+                .collect(Collectors.toMap(EvidenceRecord::getStep, History::getTimeMs, Math::max));
         int retryCount = random.nextInt(500);
         for (int index = 0; index < retryCount; index++) {
             int step = random.nextInt(834);
             int agent = history.plan.getWorkflowOfStep(step).group();
             var sender = new Sender(4 * agent + random.nextInt(4), 1 + random.nextInt(2));
             history.addEvents(
-                    SETUP_MS + random.nextInt(1, 4000),
+                    lastAttemptsMs.get(step) + random.nextInt(1, 4000),
                     agent,
                     new PassingRun(history).createAttempt(step, sender, "first"));
         }
@@ -42,8 +46,8 @@ class JudgePropertiesTest {
 
         assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
         assertThat(verdict.counts().effects()).isEqualTo(834);
-        assertThat(verdict.counts().attempts()).isEqualTo(834L + retryCount);
-        assertThat(verdict.coverage().retriesAbsorbed()).isEqualTo(retryCount);
+        assertThat(verdict.counts().attempts()).isEqualTo(834L + retryCount + PassingRun.RETRY_COUNT);
+        assertThat(verdict.coverage().retriesAbsorbed()).isEqualTo(retryCount + PassingRun.RETRY_COUNT);
     }
 
     @Test

@@ -55,10 +55,10 @@ class JudgeTest {
                         .map(id -> new RequirementResult(id, Status.MET, SATISFIED, id.getCondition(), 0, List.of()))
                         .toList());
         assertThat(verdict.outcome().getExitCode()).isZero();
-        assertThat(verdict.counts()).isEqualTo(new Verdict.Counts(8, 213, 834, 834, 834, 4, 4));
+        assertThat(verdict.counts()).isEqualTo(new Verdict.Counts(8, 213, 834, 834, 836, 4, 4));
         assertThat(verdict.coverage().controls()).isEqualTo(new Coverage.Controls(8, 8, 6, 6));
         assertThat(verdict.coverage().faults())
-                .contains(new Coverage.FaultCounts(CRASH, 15, 1, 1), new Coverage.FaultCounts(STOP, 6, 0, 0));
+                .contains(new Coverage.FaultCounts(CRASH, 15, 13, 8), new Coverage.FaultCounts(STOP, 6, 6, 4));
         assertThat(verdict.coverage().loadEffectsPerSecond())
                 .as("20 load steps in 100 ms")
                 .isEqualTo(200);

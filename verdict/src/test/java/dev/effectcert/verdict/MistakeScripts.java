@@ -4,6 +4,7 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.RESTARTED_A;
 
+import dev.effectcert.evidence.event.ClaimEvent;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
@@ -87,9 +88,11 @@ final class MistakeScripts {
 
     /** Declares a {@code stepTimeout} of 3 s. */
     static StepScript holdSlowStep(long endMs) {
-        return createHistory(Duration.ofSeconds(3))
-                .scriptScenario(Scenario.Kind.SLOW_STEP)
-                .holdAtGate(A, "first", 10, endMs);
+        // No other slow step shows an expiry.
+        History history = createHistory(Duration.ofSeconds(3));
+        ScenarioEditor.listScenarios(history, "slow-step")
+                .forEach(slowStep -> history.removeEvents(ClaimEvent.class, event -> event.step() == slowStep.step()));
+        return history.scriptScenario(Scenario.Kind.SLOW_STEP).holdAtGate(A, "first", 10, endMs);
     }
 
     private static History createHistory(Duration stepTimeout) {

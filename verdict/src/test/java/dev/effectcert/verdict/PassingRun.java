@@ -9,29 +9,21 @@ import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
-import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
-import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.ClaimEvent.LockstepRound;
 import dev.effectcert.evidence.event.ClaimEvent.RacerState;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
-import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
-import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
-import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
-import dev.effectcert.evidence.event.ScenarioResult;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
-import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -39,23 +31,29 @@ import dev.effectcert.plan.Race;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.verdict.history.RunHistory;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Writes what a correct engine and harness record. One crash, pause and partition land; other faults are skipped. */
+/** Writes what a correct engine and harness record. Every scenario is staged, and no spare is used. */
 record PassingRun(History history) {
+    /** In each group, the successor that crashes has sent its predecessor's delivery again. */
+    static final int RETRY_COUNT = 2;
 
     void addEvents() {
         Plan plan = history.plan;
         plan.getGroups().forEach(this::addAgent);
-        plan.getWorkflows()
-                .forEach(workflow -> history.addEvents(
-                        SETUP_MS, workflow.group(), new WorkflowSubmitted(workflow.index(), workflow.host())));
+        Set<Integer> stagedWorkflows =
+                plan.getScenarios().stream().map(Scenario::workflow).collect(Collectors.toSet());
+        List<PlannedWorkflow> workflows = plan.getWorkflows().stream()
+                .filter(workflow -> !stagedWorkflows.contains(workflow.index()))
+                .toList();
+        workflows.forEach(workflow -> history.addEvents(
+                SETUP_MS, workflow.group(), new WorkflowSubmitted(workflow.index(), workflow.host())));
         plan.getRaces().stream()
                 .filter(race -> race.order() == Race.Order.LOCKSTEP)
                 .forEach(this::addRace);
@@ -65,16 +63,15 @@ record PassingRun(History history) {
                     .forEach(host -> history.addEvents(
                             SETUP_MS, race.group(), createAttempt(race.step(), new Sender(host, 1), "racer" + host)));
         }
-        Set<Fault.Kind> pendingKinds = EnumSet.of(Fault.Kind.CRASH, Fault.Kind.PAUSE, Fault.Kind.PARTITION);
-        plan.getScenarios().forEach(scenario -> addScenario(scenario, pendingKinds));
+        // These end before any other workflow is submitted, so that their faults explain nothing in it.
+        PassingScenario.addScenarios(history, plan.getScenarios(), 2 * SETUP_MS);
         plan.getSpareRounds().stream()
                 .flatMap(List::stream)
                 .flatMap(spare -> Stream.of(spare.fault(), spare.successorFault()))
                 .filter(Objects::nonNull)
                 .forEach(fault -> history.addEvents(
                         SETUP_MS, fault.group(), new FaultSkipped(fault.id(), SkipReason.UNUSED_SPARE)));
-        for (PlannedWorkflow workflow : plan.getWorkflows()) {
-            // In a scenario, the start host is the owner and this one is its successor.
+        for (PlannedWorkflow workflow : workflows) {
             var sender = new Sender(workflow.host() ^ 1, 1);
             RunHistory.streamSteps(workflow)
                     .forEach(step ->
@@ -137,28 +134,5 @@ record PassingRun(History history) {
                         new BarrierReleased(race.step(), race.id(), List.copyOf(states.keySet()), false),
                         new LockstepRound(race.step(), race.id(), 1, states))
                 .addEvents(SETUP_MS, race.group(), results.toArray(Event[]::new));
-    }
-
-    private void addScenario(Scenario scenario, Set<Fault.Kind> pendingKinds) {
-        var owner = new Sender(scenario.owner(), 1);
-        int agent = scenario.group();
-        history.addEvents(SETUP_MS, agent, new GateEntered(scenario.step(), owner, "held"))
-                .addEvents(SETUP_MS + 20, agent, new GateOpened(scenario.step(), owner, "held"))
-                .addEvents(SETUP_MS + 100, agent, new ScenarioEnded(scenario.id(), ScenarioResult.STAGED));
-        Fault fault = scenario.fault();
-        if (fault != null && pendingKinds.remove(fault.kind())) {
-            history.addEvents(
-                            SETUP_MS,
-                            agent,
-                            new FaultStarted(fault.id(), List.of(owner)),
-                            new FaultLanded(fault.id(), true))
-                    .addEvents(SETUP_MS + 20, agent, new FaultHealed(fault.id()));
-        } else if (fault != null) {
-            history.addEvents(SETUP_MS, agent, new FaultSkipped(fault.id(), SkipReason.TARGET_UNAVAILABLE));
-        }
-        Fault successorFault = scenario.successorFault();
-        if (successorFault != null) {
-            history.addEvents(SETUP_MS, agent, new FaultSkipped(successorFault.id(), SkipReason.ANCHOR_NOT_REACHED));
-        }
     }
 }

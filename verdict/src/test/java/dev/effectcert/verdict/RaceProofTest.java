@@ -19,7 +19,6 @@ import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.LockstepRound;
 import dev.effectcert.evidence.event.ClaimEvent.RacerState;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
-import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Race;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -172,14 +171,11 @@ class RaceProofTest {
     @Test
     void shouldStillCountARaceThatExposedTheEngine() {
         history.addEvents(
-                        SETUP_MS + 5,
-                        wideRace.group(),
-                        new PassingRun(history)
-                                .createAttempt(
-                                        wideRace.step(),
-                                        new Sender(wideRace.hosts().getLast(), 2),
-                                        "second"))
-                .replaceEvents(FaultStarted.class, start -> new FaultStarted(start.fault(), List.of(new Sender(0, 9))));
+                SETUP_MS + 5,
+                wideRace.group(),
+                new PassingRun(history)
+                        .createAttempt(
+                                wideRace.step(), new Sender(wideRace.hosts().getLast(), 2), "second"));
         assertThat(history.judgeReasons())
                 .containsEntry(EXCLUSIVE_CLAIM, UNJUSTIFIED_REPEAT)
                 .doesNotContainKey(RACE_PROVEN);

@@ -63,6 +63,7 @@ import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.ClaimEvent.LockstepRound;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
@@ -70,6 +71,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
@@ -82,6 +84,7 @@ import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Race;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -95,6 +98,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -231,7 +236,7 @@ class ReasonTest {
             case BRANCHES_NOT_CONCURRENT ->
                 history.removeEvents(GateOpened.class, _ -> true)
                         .scriptScenario(Scenario.Kind.PARALLEL_BRANCHES)
-                        .holdAtGate(A, "first", SETUP_MS, SETUP_MS + 1)
+                        .holdAtGate(A, "first", 2 * SETUP_MS, 2 * SETUP_MS + 1)
                         .sendEffect(A, "first", 10)
                         .history;
             case SCENARIO_NOT_STAGED -> history.removeEvents(ScenarioEnded.class, _ -> true);
@@ -306,12 +311,42 @@ class ReasonTest {
     }
 
     private History deliverFromCrashedOwner() {
-        Scenario crash = history.plan.getScenarios().getFirst();
-        return history.replaceEvents(
-                Attempt.class,
-                attempt -> attempt.step() == crash.step()
-                        ? new PassingRun(history).createAttempt(crash.step(), new Sender(crash.owner(), 2), "first")
-                        : attempt);
+        // Each successor of a crashed owner becomes a later incarnation of that owner.
+        Map<Integer, Integer> ownersByStep = history.plan.getScenarios().stream()
+                .filter(scenario -> scenario.fault() != null
+                        && scenario.fault().kind() == Fault.Kind.CRASH
+                        && scenario.fault().role() == Fault.Role.EXECUTOR)
+                .collect(Collectors.toMap(Scenario::step, Scenario::owner));
+        BiFunction<Integer, Sender, Sender> toOwner =
+                (step, sender) -> ownersByStep.getOrDefault(step, sender.host()) == sender.host()
+                        ? sender
+                        : new Sender(ownersByStep.get(step), sender.incarnation() + 1);
+        return history.removeEvents(ClaimReported.class, result -> ownersByStep.containsKey(result.step()))
+                .replaceEvents(
+                        GateEntered.class,
+                        entry -> new GateEntered(
+                                entry.step(), toOwner.apply(entry.step(), entry.sender()), entry.executionId()))
+                .replaceEvents(
+                        Attempt.class,
+                        attempt -> new Attempt(
+                                attempt.step(),
+                                toOwner.apply(attempt.step(), attempt.sender()),
+                                attempt.logicalId(),
+                                attempt.deliveryId(),
+                                attempt.executionId(),
+                                attempt.payload()))
+                .replaceEvents(
+                        FaultStarted.class,
+                        start -> new FaultStarted(
+                                start.fault(),
+                                start.targets().stream()
+                                        .map(target -> toOwner.apply(
+                                                history.plan
+                                                        .getFaults()
+                                                        .get(start.fault())
+                                                        .step(),
+                                                target))
+                                        .toList()));
     }
 
     @Test

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryTest {
-    /** Leaves one landed fault of {@code kind}, on host A from 20 ms to 3 s. */
+    /** Leaves one crash, pause or partition that holds its anchor: that of {@code kind} on host A, from 20 ms to 3 s. */
     private static StepScript scriptFault(History history, Fault.Kind kind, Fault.Anchor anchor) {
         Fault fault = history.plan.getFaults().stream()
                 .filter(planned -> planned.kind() == kind && planned.anchor() == anchor && planned.group() == 0)
@@ -107,7 +107,7 @@ class RecoveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1", "1, 0"})
+    @CsvSource({"0, 6", "1, 5"})
     void shouldCountALostReplyOfTheClaimantWithoutATakeover(int claimant, int hitCount) {
         var history = scriptFault(History.create(), LOST_REPLY, Fault.Anchor.CLAIM_ENTRY)
                 .claimStep(new Sender(claimant, 1), true, 10, 30)
@@ -115,7 +115,7 @@ class RecoveryTest {
                 .history;
         history.replaceEvents(FaultLanded.class, landed -> new FaultLanded(landed.fault(), false));
         assertThat(history.judgeRun().coverage().faults())
-                .contains(new Coverage.FaultCounts(LOST_REPLY, 6, 1, hitCount));
+                .contains(new Coverage.FaultCounts(LOST_REPLY, 6, 6, hitCount));
     }
 
     @Test

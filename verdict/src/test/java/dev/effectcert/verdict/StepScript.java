@@ -174,7 +174,8 @@ final class StepScript {
     List<Finding> listFindings(Requirement requirement) {
         List<Finding> findings = new ArrayList<>();
         Judge.judgeEvidence(history.toEvidence(), (id, finding) -> {
-            if (id == requirement) {
+            // An edit of many records also breaks scenarios, which ScenarioEditor is for.
+            if (id == requirement && finding.reason() != Reason.SCENARIO_NOT_STAGED) {
                 findings.add(finding);
             }
         });

@@ -8,12 +8,9 @@ import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.witness.gateway.Recorder;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** Records each planned fault's events once and in a valid order, whichever tasks report them. Thread-safe. */
 public final class FaultLog {
@@ -27,7 +24,6 @@ public final class FaultLog {
 
     private final Recorder recorder;
     private final Map<Integer, State> states = new TreeMap<>();
-    private final Map<Integer, List<Sender>> targetsByFault = new HashMap<>();
     private int activeCount;
     private int landedCount;
 
@@ -42,29 +38,6 @@ public final class FaultLog {
 
     public synchronized int getLandedCount() {
         return landedCount;
-    }
-
-    synchronized boolean hasStarted(int fault) {
-        return targetsByFault.containsKey(fault);
-    }
-
-    public synchronized boolean hasLanded(int fault) {
-        return states.get(fault) == State.LANDED || states.get(fault) == State.HEALED;
-    }
-
-    /** Lists the faults that have been healed or skipped. */
-    synchronized Set<Integer> listEndedFaults() {
-        return states.keySet().stream()
-                .filter(fault -> states.get(fault) == State.HEALED || states.get(fault) == State.SKIPPED)
-                .collect(Collectors.toSet());
-    }
-
-    /** Lists the faults that have started on any incarnation of {@code host}. */
-    synchronized List<Integer> listFaultsOfHost(int host) {
-        return targetsByFault.entrySet().stream()
-                .filter(entry -> entry.getValue().stream().anyMatch(target -> target.host() == host))
-                .map(Map.Entry::getKey)
-                .toList();
     }
 
     /** Skips every fault that has not started. */
@@ -84,7 +57,6 @@ public final class FaultLog {
             return false;
         }
         activeCount++;
-        targetsByFault.put(fault, targets);
         recorder.recordEvent(new FaultStarted(fault, targets));
         return true;
     }

@@ -1,16 +1,12 @@
 package dev.effectcert.agent.workload;
 
-import dev.effectcert.agent.fault.FaultLog;
 import dev.effectcert.agent.task.Deadline;
 import dev.effectcert.agent.task.TaskScope;
 import dev.effectcert.agent.task.Waits;
-import dev.effectcert.evidence.event.ScenarioResult;
-import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.plan.Scenario.Kind;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -19,22 +15,18 @@ import java.util.function.Consumer;
  */
 final class JointCrash {
     private final TaskScope tasks;
-    private final FaultLog faultLog;
     private final List<JointCrashScript> scripts;
 
     private JointCrash(RunComponents components, List<Scenario> scenarios) {
         tasks = components.context().tasks();
-        faultLog = components.faultLog();
         scripts = scenarios.stream()
                 .map(scenario -> new JointCrashScript(components, scenario))
                 .toList();
     }
 
-    static void runScenarios(
-            RunComponents components, List<Scenario> scenarios, BiConsumer<Scenario, ScenarioResult> results) {
-        JointCrash crash = new JointCrash(components, scenarios);
-        crash.runStages(components.context().plan().getSettleTime());
-        crash.scripts.forEach(script -> results.accept(script.getScenario(), script.getResult()));
+    static void runScenarios(RunComponents components, List<Scenario> scenarios) {
+        new JointCrash(components, scenarios)
+                .runStages(components.context().plan().getSettleTime());
     }
 
     private void runStages(Duration settleTime) {
@@ -56,16 +48,6 @@ final class JointCrash {
         // A host may need the services in order to start.
         runStage(JointCrashScript::healFault, Kind.SERVICE_RESTART);
         tasks.runInParallel(scripts, JointCrashScript::recoverWorkflow);
-        if (isServiceCrashMissing()) {
-            scripts.forEach(script -> script.addResult(ScenarioResult.FAULT_NOT_LANDED));
-        }
-    }
-
-    private boolean isServiceCrashMissing() {
-        return scripts.stream()
-                .map(script -> script.getScenario().fault())
-                .anyMatch(fault ->
-                        fault != null && fault.role() == Fault.Role.SERVICES && !faultLog.hasLanded(fault.id()));
     }
 
     private void runStage(Consumer<JointCrashScript> action, Kind... kinds) {

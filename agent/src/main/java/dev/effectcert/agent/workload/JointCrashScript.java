@@ -2,12 +2,11 @@ package dev.effectcert.agent.workload;
 
 import dev.effectcert.agent.fault.ActiveFault;
 import dev.effectcert.agent.fault.Breakpoint;
-import dev.effectcert.agent.fault.ScenarioFaults;
 import dev.effectcert.agent.task.Waits;
-import dev.effectcert.evidence.event.ScenarioResult;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Scenario;
+import dev.effectcert.plan.ScenarioHold;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
 import java.util.Objects;
@@ -22,40 +21,22 @@ final class JointCrashScript {
     private final RunComponents components;
     private final Scenario scenario;
     private final ScenarioActions actions;
-    private final ScenarioFaults faults;
     private final Plan plan;
     private final Timings timings;
     private @Nullable Breakpoint anchor;
     private @Nullable Breakpoint successorAnchor;
     private @Nullable ActiveFault activeFault;
-    private ScenarioResult result = ScenarioResult.STAGED;
 
     JointCrashScript(RunComponents components, Scenario scenario) {
         this.components = components;
         this.scenario = scenario;
         actions = new ScenarioActions(components, scenario);
-        faults = new ScenarioFaults(components.faultLog(), scenario.fault());
         plan = components.context().plan();
         timings = plan.getManifest().timings();
     }
 
     Scenario.Kind getKind() {
         return scenario.kind();
-    }
-
-    Scenario getScenario() {
-        return scenario;
-    }
-
-    ScenarioResult getResult() {
-        return result;
-    }
-
-    /** The scenario's result is that of its first part that was not staged. */
-    void addResult(ScenarioResult partResult) {
-        if (result == ScenarioResult.STAGED) {
-            result = partResult;
-        }
     }
 
     void runToAnchor() {
@@ -68,7 +49,6 @@ final class JointCrashScript {
                 : actions.runToAnchor(getFault().anchor());
         anchor = hit.orElse(null);
         if (anchor == null) {
-            addResult(ScenarioResult.ANCHOR_NOT_REACHED);
             Optional.ofNullable(successorAnchor).ifPresent(Breakpoint::releaseRequest);
         }
     }
@@ -80,9 +60,8 @@ final class JointCrashScript {
             actions.finishWorkflow();
             actions.submitToBothHosts();
         });
-        if (!actions.awaitCompletion(Duration.ZERO)) {
-            addResult(ScenarioResult.ANCHOR_NOT_REACHED);
-        }
+        // The completion must be on record before the services crash.
+        actions.awaitCompletion(Duration.ZERO);
     }
 
     void injectFault() {
@@ -93,7 +72,6 @@ final class JointCrashScript {
 
     void releaseAnchor() {
         if (anchor != null) {
-            addResult(faults.evaluateSharedCrash(anchor.getSender().host()));
             anchor.releaseRequest();
         }
     }
@@ -116,9 +94,7 @@ final class JointCrashScript {
             return;
         }
         if (getKind() == Scenario.Kind.SERVICE_RESTART) {
-            // Recovery at start-up may run after readiness, and may only release the claim for a dispatch to take.
-            actions.contendForStep(plan.getStartupRecoveryTime());
-            addResult(faults.evaluateHosts(anchor.getSender().host()));
+            actions.applyHold(ScenarioHold.createForRestart(plan));
             anchor.releaseRequest();
         } else if (successorAnchor != null) {
             crashSuccessor(successorAnchor);
@@ -149,11 +125,6 @@ final class JointCrashScript {
                 delivery.awaitHit().flatMap(_ -> components.faults().injectFault(fault, delivery));
         delivery.releaseRequest();
         Waits.awaitResult(contention);
-        if (actions.isSuccessorMissing(delivery)) {
-            addResult(ScenarioResult.ANCHOR_NOT_REACHED);
-        } else if (delivery.awaitHit().isPresent() && !components.faultLog().hasLanded(fault.id())) {
-            addResult(ScenarioResult.FAULT_NOT_LANDED);
-        }
         crash.ifPresent(active -> {
             // The successor may be the rival, so the restarted owner contends.
             healFault();

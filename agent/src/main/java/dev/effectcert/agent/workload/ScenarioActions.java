@@ -9,7 +9,6 @@ import dev.effectcert.plan.Fault.Anchor;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.plan.ScenarioHold;
-import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -62,8 +61,7 @@ final class ScenarioActions {
 
     /** Runs to the gate of a branch, and then waits for the ack of the other branch. */
     Optional<Breakpoint> runToSiblingAck() {
-        int firstBranch = plan.getWorkflowOfStep(scenario.step()).firstStep() + 1;
-        int sibling = scenario.step() == firstBranch ? firstBranch + 1 : firstBranch;
+        int sibling = scenario.findSibling(plan).orElseThrow();
         Breakpoint siblingAck = components.breakpoints().addBreakpoint(Anchor.AFTER_ACK, sibling);
         Optional<Breakpoint> gate = runToAnchor(Anchor.AFTER_CLAIM);
         if (gate.isPresent()) {
@@ -125,11 +123,6 @@ final class ScenarioActions {
         });
     }
 
-    /** Waits until {@code delivery} is hit or disarmed. Under {@code at-most-once} a successor need not send. */
-    boolean isSuccessorMissing(Breakpoint delivery) {
-        return delivery.awaitHit().isEmpty() && plan.getManifest().guarantee() != Guarantee.AT_MOST_ONCE;
-    }
-
     void dispatchStep(int host) {
         Waits.runBlocking(() -> components.races().dispatchStep(scenario.workflow(), host));
     }
@@ -146,6 +139,10 @@ final class ScenarioActions {
         if (!awaitCompletion(plan.getSettleTime())) {
             contendForStep(plan.getManifest().timings().recoveryDeadline());
         }
+    }
+
+    void applyHold(ScenarioHold hold) {
+        applyHold(hold, () -> false);
     }
 
     /** Waits until {@code hold} is over. A contended hold also ends once {@code stopCondition} is true. */

@@ -4,6 +4,7 @@ import dev.effectcert.agent.task.RunContext;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.ScenarioResult;
+import dev.effectcert.evidence.scenario.ScenarioRecords;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Scenario;
 import java.time.Duration;
@@ -27,12 +28,14 @@ public final class ScenarioRunner {
     private final RunComponents components;
     private final RunContext context;
     private final List<Scenario> spares;
+    private final ScenarioRecords records;
     private final Set<Scenario> endedScenarios = ConcurrentHashMap.newKeySet();
     private final Set<String> stagedNames = ConcurrentHashMap.newKeySet();
 
     public ScenarioRunner(RunComponents components) {
         this.components = components;
         context = components.context();
+        records = new ScenarioRecords(context.assignment().run(), context.plan());
         spares = context.plan().getSpareRounds().stream()
                 .flatMap(this::selectOwnScenarios)
                 .toList();
@@ -40,6 +43,7 @@ public final class ScenarioRunner {
 
     /** Runs the scenarios of each pair in sequence and all pairs in parallel. Returns the cause if some were left out. */
     public Optional<String> runPairScenarios() {
+        context.gateway().setRecordListener(records::addRecord);
         Collection<List<Scenario>> scenariosByPair = selectOwnScenarios(
                         context.plan().getScenarios())
                 .filter(scenario -> !scenario.kind().sharesServiceCrash())
@@ -58,7 +62,8 @@ public final class ScenarioRunner {
 
     /** Runs the scenarios that share a crash of the services. Each spare round that is needed crashes them again. */
     public void runJointCrashes() {
-        JointCrash.runScenarios(components, selectJointScenarios(context.plan().getScenarios()), this::recordResult);
+        context.gateway().setRecordListener(records::addRecord);
+        runJointCrash(selectJointScenarios(context.plan().getScenarios()));
         for (List<Scenario> round : context.plan().getSpareRounds()) {
             List<Scenario> scenarios = selectJointScenarios(round).stream()
                     .filter(spare -> isNeeded(spare) || spare.kind() == Scenario.Kind.SERVICE_RESTART)
@@ -66,7 +71,7 @@ public final class ScenarioRunner {
             if (scenarios.stream().noneMatch(this::isNeeded)) {
                 return;
             }
-            JointCrash.runScenarios(components, scenarios, this::recordResult);
+            runJointCrash(scenarios);
             // An engine that completes no workflow would use all of its timeouts in every round.
             if (!scenarios.stream().allMatch(this::isComplete)) {
                 return;
@@ -74,8 +79,14 @@ public final class ScenarioRunner {
         }
     }
 
+    private void runJointCrash(List<Scenario> scenarios) {
+        JointCrash.runScenarios(components, scenarios);
+        scenarios.forEach(this::recordResult);
+    }
+
     /** Every planned step must be delivered, so the workflows of the remaining spares run without their faults. */
     public void startUnusedSpares() {
+        context.gateway().setRecordListener(_ -> {});
         List<Scenario> unusedSpares =
                 spares.stream().filter(spare -> !endedScenarios.contains(spare)).toList();
         unusedSpares.stream()
@@ -126,8 +137,8 @@ public final class ScenarioRunner {
                 return Optional.of("the %d scenarios before %s on hosts %d and %d did not reach their anchors"
                         .formatted(timeoutCount, scenario.name(), scenario.owner(), scenario.rival()));
             }
-            ScenarioResult result = new ScenarioScript(components, scenario).runScenario();
-            recordResult(scenario, result);
+            new ScenarioScript(components, scenario).runScenario();
+            ScenarioResult result = recordResult(scenario);
             timeoutCount = result == ScenarioResult.ANCHOR_NOT_REACHED && !isComplete(scenario) ? timeoutCount + 1 : 0;
         }
         return Optional.empty();
@@ -141,11 +152,16 @@ public final class ScenarioRunner {
         return components.workflows().pollCompletion(scenario.workflow(), scenario.rival(), Duration.ZERO);
     }
 
-    private void recordResult(Scenario scenario, ScenarioResult result) {
+    private ScenarioResult recordResult(Scenario scenario) {
+        // Only the judge sees a sibling branch that ran on another agent.
+        long remoteSiblingNs = context.assignment().run().agentCount() > 1 ? 0 : Long.MAX_VALUE;
+        ScenarioResult result = records.evaluateScenario(scenario, Long.MAX_VALUE, remoteSiblingNs)
+                .result();
         context.recordEvent(new ScenarioEnded(scenario.id(), result));
         endedScenarios.add(scenario);
         if (result == ScenarioResult.STAGED) {
             stagedNames.add(scenario.name());
         }
+        return result;
     }
 }

@@ -2,9 +2,7 @@ package dev.effectcert.agent.workload;
 
 import dev.effectcert.agent.fault.ActiveFault;
 import dev.effectcert.agent.fault.Breakpoint;
-import dev.effectcert.agent.fault.ScenarioFaults;
 import dev.effectcert.agent.task.Waits;
-import dev.effectcert.evidence.event.ScenarioResult;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Fault.Anchor;
 import dev.effectcert.plan.Plan;
@@ -24,7 +22,6 @@ final class ScenarioScript {
     private final ScenarioActions actions;
     private final Plan plan;
     private final Timings timings;
-    private boolean isSuccessorMissing;
 
     ScenarioScript(RunComponents components, Scenario scenario) {
         this.components = components;
@@ -34,11 +31,10 @@ final class ScenarioScript {
         timings = plan.getManifest().timings();
     }
 
-    ScenarioResult runScenario() {
-        ScenarioFaults faults = new ScenarioFaults(components.faultLog(), scenario.fault());
+    void runScenario() {
         Optional<Breakpoint> anchor = switch (scenario.kind()) {
             case FAULT -> runFault(getFault());
-            case SLOW_STEP -> runAtGate(_ -> actions.applyHold(ScenarioHold.createForLiveOwner(timings), () -> false));
+            case SLOW_STEP -> runAtGate(_ -> actions.applyHold(ScenarioHold.createForLiveOwner(timings)));
             case STALE_OWNER -> runAtGate(this::resumeStaleOwner);
             case RIVAL_RESTART -> runAtGate(this::restartRival);
             case REPEATED_SUBMISSION -> runRepeatedSubmission();
@@ -46,13 +42,9 @@ final class ScenarioScript {
             case SERVICE_RESTART, BRANCH_CRASH, SUCCESSOR_CRASH, RESUBMISSION_AFTER_RESTART ->
                 throw new IllegalArgumentException("scenario kind " + scenario.kind() + " runs in JointCrash");
         };
-        if (anchor.isEmpty()) {
-            return ScenarioResult.ANCHOR_NOT_REACHED;
+        if (anchor.isPresent()) {
+            actions.finishWorkflow();
         }
-        actions.finishWorkflow();
-        return isSuccessorMissing
-                ? ScenarioResult.ANCHOR_NOT_REACHED
-                : faults.evaluateHosts(anchor.get().getSender().host(), scenario.rival());
     }
 
     private Fault getFault() {
@@ -70,7 +62,7 @@ final class ScenarioScript {
             Breakpoint delivery = components.breakpoints().addBreakpoint(Anchor.EFFECT_STORED, scenario.step());
             gate.releaseRequest();
             CompletableFuture<?> contention = actions.startContention(delivery);
-            isSuccessorMissing = actions.isSuccessorMissing(delivery);
+            var _ = delivery.awaitHit();
             pause.healFault();
             Waits.sleepFor(plan.getStallThreshold());
             delivery.releaseRequest();
@@ -80,8 +72,7 @@ final class ScenarioScript {
 
     private void restartRival(Breakpoint gate) {
         components.faults().injectFault(getFault(), gate).ifPresent(ActiveFault::healFault);
-        // Recovery at start-up may run after readiness, and may only release the claim for a dispatch to take.
-        actions.contendForStep(plan.getStartupRecoveryTime());
+        actions.applyHold(ScenarioHold.createForRestart(plan));
     }
 
     private Optional<Breakpoint> runRepeatedSubmission() {
@@ -135,7 +126,7 @@ final class ScenarioScript {
     private void holdFault(Fault fault, ActiveFault active, Runnable releaseOwner) {
         ScenarioHold hold = ScenarioHold.createForFault(plan, fault);
         switch (fault.kind()) {
-            case WITHHELD_ACK -> actions.applyHold(hold, () -> false);
+            case WITHHELD_ACK -> actions.applyHold(hold);
             case STOP -> {
                 // A stop is confirmed by the exit of its target.
                 actions.applyHold(
@@ -149,11 +140,11 @@ final class ScenarioScript {
                 releaseOwner.run();
                 // A rival that claimed first would leave the owner no commit whose reply could be lost.
                 actions.awaitConfirmation(active);
-                actions.applyHold(hold, () -> false);
+                actions.applyHold(hold);
             }
             case CRASH, PAUSE, PARTITION -> {
                 releaseOwner.run();
-                actions.applyHold(hold, () -> false);
+                actions.applyHold(hold);
             }
         }
     }

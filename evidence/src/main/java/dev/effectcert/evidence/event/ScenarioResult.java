@@ -7,5 +7,9 @@ public enum ScenarioResult {
     ANCHOR_NOT_REACHED,
     FAULT_NOT_LANDED,
     /** A fault of another scenario hit one of its hosts. */
-    DISTURBED
+    DISTURBED,
+    /** The owner left its anchor, or the fault ended, too early; or the rival did not contend meanwhile. */
+    HOLD_NOT_CONFIRMED,
+    /** Every other condition held, but the engine gave the fault nothing to act on. */
+    INAPPLICABLE
 }

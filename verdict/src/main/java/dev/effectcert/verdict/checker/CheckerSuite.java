@@ -60,6 +60,7 @@ public final class CheckerSuite {
         harnessSteps.andNot(engineSteps);
         engineSteps.or(missingEffects.getRequiredSteps());
         plan.getFaults().forEach(fault -> engineSteps.set(fault.step()));
+        scenarios.getRequiredSteps().forEach(engineSteps::set);
         plan.getWorkflows().stream()
                 .filter(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL || workflow.branched())
                 .flatMapToInt(RunHistory::streamSteps)
@@ -116,6 +117,7 @@ public final class CheckerSuite {
         effects.addStep(step);
         faults.addStep(step);
         missingEffects.addStep(step);
+        scenarios.addStep(step);
         checkers.forEach((requirement, checker) ->
                 results.runCheck(requirement, findings -> checker.checkStep(step, repeat, findings)));
     }

@@ -1,5 +1,6 @@
 package dev.effectcert.witness.gateway;
 
+import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
@@ -7,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The witness's HTTP endpoint for the hosts of one run on one agent. Methods are thread-safe and never block. */
 public interface Gateway {
@@ -14,6 +16,9 @@ public interface Gateway {
     String getUrl();
 
     Recorder getRecorder();
+
+    /** Replaces the listener that gets each further record, in order. It runs under a lock, and must not block or record. */
+    void setRecordListener(Consumer<EvidenceRecord> listener);
 
     /** Returns the bearer token of {@code sender}, which is the same on every call and valid for the whole run. */
     String issueCredential(Sender sender);

@@ -1,5 +1,6 @@
 package dev.effectcert.witness.gateway;
 
+import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,11 @@ public final class HttpGateway implements Gateway {
     @Override
     public String issueCredential(Sender sender) {
         return credentials.issueToken(sender);
+    }
+
+    @Override
+    public void setRecordListener(Consumer<EvidenceRecord> listener) {
+        sequencer.setRecordListener(listener);
     }
 
     @Override

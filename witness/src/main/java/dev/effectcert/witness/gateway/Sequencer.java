@@ -30,6 +30,7 @@ final class Sequencer {
     private final QuietTracker quiet;
     private final BitSet deliveredSteps;
     private final int agent;
+    private Consumer<EvidenceRecord> recordListener = _ -> {};
     private State state = State.OPEN;
     private long preparedQuietStartNs;
     private long nextSequence;
@@ -42,6 +43,10 @@ final class Sequencer {
         quietWindowNs = plan.getQuietWindow().toNanos();
         quiet = new QuietTracker(plan.getProfile().windows().canaryLapse());
         deliveredSteps = new BitSet(plan.getStepCount());
+    }
+
+    synchronized void setRecordListener(Consumer<EvidenceRecord> listener) {
+        recordListener = listener;
     }
 
     long getTimeNs() {
@@ -119,6 +124,8 @@ final class Sequencer {
         } else if (event instanceof Sealed) {
             state = State.SEALED;
         }
-        return new EvidenceRecord(new RecordId(agent, nextSequence++), timeNs, event);
+        EvidenceRecord record = new EvidenceRecord(new RecordId(agent, nextSequence++), timeNs, event);
+        recordListener.accept(record);
+        return record;
     }
 }
