@@ -38,6 +38,7 @@ class ContractCheckTest {
             fake-probe,      claim-link,  did not wait for a reply on a proxied link
             no-delivery,     effects,     delivered no effect
             per-executor-id, logical-id,  different values of logicalId
+            derived-execution-id, execution-id, the body ran again with the same executionId
             new-id-on-retry, retry,       the retry changed deliveryId
             """)
     void shouldNameOnlyTheDefectOfVariant(String variant, String expectedPart, String expectedMessage)
