@@ -95,6 +95,19 @@ class ManifestContradictionTest {
         MistakeScripts.exitOwner(35).assertReasons(CRASH_RECOVERY);
     }
 
+    @Test
+    void shouldAcceptAStepThatALiveOwnerTimesOutOrAbandons() {
+        runBody(
+                        MistakeScripts.createHistoryWithStepTimeout(null)
+                                .scriptLoadStep()
+                                .holdAtGate(A, "first", 10, 9000),
+                        B,
+                        "second",
+                        4000)
+                .assertReasons(CRASH_RECOVERY);
+        interruptOwner(AT_MOST_ONCE, Fault.Kind.PAUSE).abandonStep(5990).assertReasons(CRASH_RECOVERY);
+    }
+
     private static StepScript holdOwner() {
         return History.create(Runs.createManifest(EXACTLY_ONCE, null))
                 .scriptLoadStep()

@@ -86,17 +86,17 @@ final class MistakeScripts {
                 .sendEffect(A, "first", 40);
     }
 
-    /** Declares a {@code stepTimeout} of 3 s. */
     static StepScript holdSlowStep(long endMs) {
         // No other slow step shows an expiry.
-        History history = createHistory(Duration.ofSeconds(3));
+        History history = createHistoryWithStepTimeout(Runs.TAKEOVER_TIMEOUT);
         ScenarioEditor.listScenarios(history, "slow-step")
                 .forEach(slowStep -> history.removeEvents(ClaimEvent.class, event -> event.step() == slowStep.step()));
         return history.scriptScenario(Scenario.Kind.SLOW_STEP).holdAtGate(A, "first", 10, endMs);
     }
 
-    private static History createHistory(Duration stepTimeout) {
-        Manifest base = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT);
+    /** Declares a {@code stepTimeout} of 3 s. */
+    static History createHistoryWithStepTimeout(Duration takeoverTimeout) {
+        Manifest base = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, takeoverTimeout);
         Timings timings = base.timings();
         return History.create(new Manifest(
                 base.name(),
@@ -109,7 +109,7 @@ final class MistakeScripts {
                         timings.recoveryDeadline(),
                         timings.ackTimeout(),
                         timings.redeliveryHorizon(),
-                        stepTimeout),
+                        Duration.ofSeconds(3)),
                 base.host(),
                 base.services()));
     }

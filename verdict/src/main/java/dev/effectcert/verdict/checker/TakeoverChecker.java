@@ -80,13 +80,19 @@ final class TakeoverChecker implements Checker {
     private Optional<Finding> findTakeover(
             StepRecords step, Recorded<GateEntered> ownerEntry, Recorded<GateOpened> opening) {
         Sender owner = ownerEntry.event().sender();
+        boolean hasCrashed = findFaultAtGate(step, owner, Fault.Kind.CRASH).isPresent();
+        if (!hasCrashed && timings.stepTimeout() != null) {
+            // The owner's own host may have requeued the step when it timed out.
+            return Optional.empty();
+        }
         List<Recorded<?>> successors = new ArrayList<>(step.listEvents(GateEntered.class).stream()
                 .filter(entry -> entry.event().sender().host() != owner.host()
                         && !hasClaimedBefore(step, entry.event().sender(), ownerEntry))
                 .toList());
-        // An at-most-once engine takes over by abandoning the step.
+        // An at-most-once engine takes over by abandoning the step, which a live owner may do itself.
         history.findCompletionOfStep(step.getStep())
-                .filter(completion -> completion.event().abandonedSteps().contains(step.getStep()))
+                .filter(completion ->
+                        hasCrashed && completion.event().abandonedSteps().contains(step.getStep()))
                 .ifPresent(successors::add);
         Optional<? extends Recorded<?>> end = findOwnershipEnd(step, owner, opening);
         return successors.stream()
