@@ -7,7 +7,7 @@ the fence, harms no receiver and must pass. `optimistic-win` is that case, kept 
 
 ## Decision
 
-Variants substitute host parts, and all run the unmodified store's code. Switches in the store were the alternative, and would
+Variants substitute host parts, and all run the unmodified store's fence. Switches in the store were the alternative, and would
 have put defects into the code that engine teams copy. A read-then-write claim gets past the real fence because all racers
 derive the same next epoch from the same read.
 
@@ -43,3 +43,42 @@ scenario catches does not test the new one. The command is `selftest --variants 
 `outbox-pop` loses a delivery only until the successor's ack. Losing it at every second takeover would let two unrelated
 faults on one long load workflow expose it. `purged-completion` deletes the workflow instead of resetting it, so it needs
 both the repeated start and the dispatch.
+
+## Effectively-once variants
+
+Only one broken variant declared `effectively-once`, although every real engine does. Nine more now do, with three correct
+engines whose repeats are awkward. All build on `send-then-record`, which repeats about 30 steps in a `quick` run by itself.
+
+Three need a store with other lease rules. `StorePolicy` sets the lease's duration, whether a commit renews it, and a pause
+between batches. It cannot weaken the fence. A policy was chosen over a proxy in front of the store, which can delay
+requests but cannot stop a commit from renewing a lease.
+
+- `slow-store` blocks the store three times for 1.6 s. One pause would not do: the queued heartbeats renew the leases before a
+  rescuer's claim arrives. With several, a poll finds the expiry in one batch and the claim is first in the next.
+- `rare-rerun` keeps its timer as a workflow in the store. A timer in a host's memory would die with a crash under load, and
+  the variant would then be correct in some runs.
+- `double-requeue` waits until another host has taken the copy. Otherwise the copy would start after the workflow's completion,
+  and would test settlement instead of one repeat for each loss.
+- `local-outbox` waits 20 ms between saving and sending, so that crashes under load fall between the two. The next incarnation was
+  the first to send 7 or 8 executions in each of three runs.
+
+Each ran once under the overlap rule that preceded the ownership model, and on seeds 1 and 2 under the model's first version.
+No variant was changed afterwards. Repeated steps are counted in the ground-truth logs of those two seeds.
+
+| Variant | Expected | Overlap rule | Ownership model | Repeated steps |
+|---|---|---|---|---|
+| `rare-rerun` | fail | blocked | fail, fail | 37, 43 |
+| `replayed-takeovers` | fail | pass | fail, fail | 71, 62 |
+| `no-heartbeats` | fail | pass | fail, blocked | 16, 32 |
+| `unrenewed-drain` | fail | pass | fail, fail | 39, 36 |
+| `inherited-deadline` | fail | pass | blocked, blocked | 39, 19 |
+| `rejected-completion` | fail | blocked | fail, fail | 44, 52 |
+| `stale-assignment` | fail | blocked | fail, fail | 57, 76 |
+| `unchecked-completion` | fail | pass | fail, fail | 506, 326 |
+| `double-requeue` | fail | blocked | fail, fail | 37, 47 |
+| `step-timeout` | pass | pass | pass, pass | 14, 23 |
+| `slow-store` | pass | blocked | pass, pass | 83, 85 |
+| `local-outbox` | pass | blocked | pass, pass | 56, 41 |
+
+In both blocked runs of seed 2, the slow step's owner won its claim under 40 ms after a lost-reply fault on the same host had
+healed. The judge allowed for a stale pooled connection, so the only repeat that showed the defect was undetermined.
