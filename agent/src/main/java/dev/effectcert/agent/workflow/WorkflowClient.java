@@ -4,14 +4,11 @@ import dev.effectcert.agent.engine.Deployment;
 import dev.effectcert.agent.engine.Host;
 import dev.effectcert.agent.engine.HostCallException;
 import dev.effectcert.agent.task.RunContext;
-import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
-import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.Dispatch;
 import dev.effectcert.protocol.WorkflowStatus;
-import dev.effectcert.witness.gateway.Recorder;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,12 +18,15 @@ final class WorkflowClient {
     private final Deployment deployment;
     private final WorkflowFactory factory;
     private final ProgressMonitor progress;
+    private final StatusTimer statusTimer;
 
     WorkflowClient(RunContext context, Deployment deployment, WorkflowFactory factory, ProgressMonitor progress) {
         this.context = context;
         this.deployment = deployment;
         this.factory = factory;
         this.progress = progress;
+        statusTimer =
+                new StatusTimer(context.gateway().getRecorder(), context.plan().getServiceDelayThreshold());
     }
 
     /** Returns whether a host accepted the start. A retry is no new submission, unless {@code isRepetition}. */
@@ -71,7 +71,11 @@ final class WorkflowClient {
         PlannedWorkflow workflow = state.workflow;
         WorkflowStatus status;
         try {
-            status = requestStatus(host.get(), workflow);
+            status = statusTimer.measureRequest(
+                    host.get().getSender(),
+                    () -> host.get()
+                            .getClient()
+                            .getStatus(WorkflowFactory.formatWorkflowId(workflow.index()), workflow.stepCount()));
         } catch (HostCallException e) {
             return noteFailure(state, host.get(), e);
         }
@@ -91,21 +95,6 @@ final class WorkflowClient {
     Optional<Host> findHost(WorkflowState state, int preferredHost) {
         int failedHost = state.lastFailedHost;
         return deployment.findAvailableHost(failedHost < 0 ? preferredHost : failedHost + 1);
-    }
-
-    /** A request that fails, as at a timeout, has also taken its time. */
-    private WorkflowStatus requestStatus(Host host, PlannedWorkflow workflow) throws HostCallException {
-        Recorder recorder = context.gateway().getRecorder();
-        Sender sender = host.getSender();
-        long startNs = recorder.getTimeNs();
-        try {
-            return host.getClient().getStatus(WorkflowFactory.formatWorkflowId(workflow.index()), workflow.stepCount());
-        } finally {
-            long durationNs = recorder.getTimeNs() - startNs;
-            if (durationNs >= context.plan().getServiceDelayThreshold().toNanos()) {
-                recorder.recordEvent(new StatusDelayed(sender, durationNs));
-            }
-        }
     }
 
     private static boolean noteFailure(WorkflowState state, Host host, HostCallException failure) {

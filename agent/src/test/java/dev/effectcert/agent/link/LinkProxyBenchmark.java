@@ -10,6 +10,7 @@ import io.netty.util.NetUtil;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -48,13 +49,26 @@ class LinkProxyBenchmark {
                     .toArray();
             measureMessageRate(host -> ports[host]);
             for (int repetition = 0; repetition < 3; repetition++) {
+                long directRate = measureMessageRate(_ -> service.getPort());
+                long cpuStartNs = measureProxyCpuNs();
+                long proxiedRate = measureMessageRate(host -> ports[host]);
                 System.out.printf(
-                        "messages/s: direct %d, proxied %d%n",
-                        measureMessageRate(_ -> service.getPort()), measureMessageRate(host -> ports[host]));
+                        "messages/s: direct %d, proxied %d; proxy CPU ns/message: %d%n",
+                        directRate,
+                        proxiedRate,
+                        (measureProxyCpuNs() - cpuStartNs) / (proxiedRate * DURATION.toSeconds()));
             }
         } finally {
             vertx.close().await();
         }
+    }
+
+    /** On a shared machine, this varies less than the message rate. */
+    private static long measureProxyCpuNs() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("link-proxy"))
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 
     private static long measureMessageRate(IntUnaryOperator portByHost) throws InterruptedException {
