@@ -114,16 +114,17 @@ public final class ScenarioRunner {
     }
 
     /**
-     * Crashes and stops run first, so that none kills a displaced owner that is slow to continue. Pauses and partitions
-     * run last, because a lease that they have aged would excuse a repeat in the next scenario.
+     * Crashes and stops run first, so that none kills a displaced owner that is slow to continue. The other faults run
+     * last, because a link that they have broken or a lease that they have aged could excuse the next scenario's repeat.
      */
     private static int getRankInPair(Scenario scenario) {
         Fault fault = scenario.fault();
         return switch (fault == null ? null : fault.kind()) {
             case CRASH, STOP -> 0;
             case null -> 1;
-            case LOST_REPLY, WITHHELD_ACK -> 1;
-            case PAUSE, PARTITION -> 2;
+            case WITHHELD_ACK -> 2;
+            case LOST_REPLY -> 3;
+            case PAUSE, PARTITION -> 4;
         };
     }
 
