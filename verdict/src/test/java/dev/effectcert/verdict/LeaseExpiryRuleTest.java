@@ -13,6 +13,7 @@ import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import org.junit.jupiter.api.Test;
@@ -43,10 +44,10 @@ class LeaseExpiryRuleTest {
 
     @Test
     void shouldSumTheInterruptionsWithinOneLeaseOnlyOnce() {
-        var script = scriptRepeat(4000).delayService(A, "renew", 1500, 1900, 200);
+        var script = scriptRepeat(4000).delayService(A, "renew", 1500, 1900, 250);
         script.assertRepeat(UNJUSTIFIED_REPEAT);
-        script.stallHost(A, 1600, 2200).delayService(A, "poll", 1500, 2200, 200).assertRepeat(UNDETERMINED_REPEAT);
-        script.delayService(A, "renew", 2500, 2780, 200).assertRepeat(EXPLAINED_REPEAT);
+        script.stallHost(A, 1600, 2200).delayService(A, "poll", 1500, 2200, 250).assertRepeat(UNDETERMINED_REPEAT);
+        script.delayService(A, "renew", 2500, 2780, 250).assertRepeat(EXPLAINED_REPEAT);
     }
 
     @Test
@@ -71,6 +72,19 @@ class LeaseExpiryRuleTest {
                 .delayService(A, "poll", 0, 2500, 2500)
                 .delayService(C, "poll", SEAL_MS - 1 - quietWaitMs, SEAL_MS - 1, quietWaitMs)
                 .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldBlockIfALongPollCanHideOtherWaitsOfItsShape() {
+        scriptRepeat(2500)
+                .delayService(A, ServiceDelayed.OPAQUE_SHAPE, 0, SEAL_MS - 1, 2500)
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"249, UNDETERMINED_REPEAT", "250, EXPLAINED_REPEAT"})
+    void shouldProveAnExpiryOnlyByWaitsThatCanDelayARenewalEnough(long longestWaitMs, Reason expected) {
+        scriptRepeat(2500).delayService(A, "renew", 0, 2500, longestWaitMs).assertRepeat(expected);
     }
 
     @Test

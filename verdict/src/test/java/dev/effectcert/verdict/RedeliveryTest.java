@@ -137,6 +137,15 @@ class RedeliveryTest {
         assertThat(script.listFindings(BOUNDED_REDELIVERY)).hasSize(findingCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"500, 14000, 0", "499, 14000, 1", "500, 14001, 1"})
+    void shouldRestartTheSilenceAfterALongWaitForAService(long longestWaitMs, long resendMs, int findingCount) {
+        var script = scriptCompletedStep()
+                .delayService(B, "claim", 10, 9000, longestWaitMs)
+                .sendEffect(B, "first", resendMs);
+        assertThat(script.listFindings(BOUNDED_REDELIVERY)).hasSize(findingCount);
+    }
+
     @Test
     void shouldRequireAWholeWindowWithoutRequests() {
         History.create()

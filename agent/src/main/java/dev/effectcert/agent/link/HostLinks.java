@@ -152,7 +152,9 @@ public final class HostLinks {
     }
 
     Connection addConnection(SocketChannel client, LinkKind kind) {
-        RequestListener listener = delayMonitor.isPresent() ? delayMonitor.get() : RequestListener.NONE;
+        // A claim link carries no renewal, and its waits are mostly for the locks of racers that the harness holds.
+        RequestListener listener =
+                delayMonitor.isPresent() && kind != LinkKind.CLAIM ? delayMonitor.get() : RequestListener.NONE;
         Connection connection = new Connection(
                 new LinkPolicy(kind), kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(listener));
         connections.add(connection);

@@ -14,7 +14,6 @@ import java.util.SequencedMap;
 /** Records the periods in which one incarnation of a host waits for its services and peers. Thread-safe. */
 final class ServiceDelayMonitor implements RequestListener {
     static final int MAX_SHAPES = 256;
-    static final String OVERFLOW_SHAPE = "other requests";
 
     private static final int OVERLAPS_PER_THRESHOLD = 10;
 
@@ -88,7 +87,9 @@ final class ServiceDelayMonitor implements RequestListener {
             Map.Entry<Request, Long> oldest = recentRequests.pollFirstEntry();
             String shape = oldest.getKey().computeShape();
             Period period = periodsByShape.computeIfAbsent(
-                    periodsByShape.size() < MAX_SHAPES || periodsByShape.containsKey(shape) ? shape : OVERFLOW_SHAPE,
+                    periodsByShape.size() < MAX_SHAPES || periodsByShape.containsKey(shape)
+                            ? shape
+                            : ServiceDelayed.OVERFLOW_SHAPE,
                     Period::new);
             period.addWait(oldest.getKey(), oldest.getValue());
             periodsByRequest.put(oldest.getKey(), period);

@@ -67,6 +67,26 @@ class HostLinksTest {
     }
 
     @Test
+    void shouldNotRecordTheWaitsOfAClaimLink() throws IOException {
+        try (LinkFixture claiming = new LinkFixture(Profiles.load("quick"), true)) {
+            claiming.routes.put(LinkFixture.STORE, new Route.Local(listener.getLocalPort()));
+            HostLinks claimingLinks = claiming.proxy.openLinks(0);
+            claimingLinks.startDelayMonitor(HOST);
+            try (Socket claimClient = LinkFixture.connectLink(claimingLinks, LinkFixture.CLAIM_PORT);
+                    Socket claimServer = listener.accept();
+                    Socket renewalClient = LinkFixture.connectLink(claimingLinks, LinkFixture.SERVICE_PORT);
+                    Socket renewalServer = listener.accept()) {
+                forwardText(claimClient, claimServer, "claim 12\n");
+                forwardText(renewalClient, renewalServer, "renew 12\n");
+                await().until(() -> claiming.listEvents(ServiceDelayed.class).size() >= 2);
+
+                assertThat(claiming.listEvents(ServiceDelayed.class))
+                        .allMatch(delay -> delay.request().equals("bytes renew"));
+            }
+        }
+    }
+
+    @Test
     void shouldReportOnlyTrafficThatThePartitionHolds() throws IOException {
         AtomicInteger heldCount = new AtomicInteger();
         links.startPartition(new Partition(Target.SERVICES, Direction.TO_HOST), heldCount::incrementAndGet)

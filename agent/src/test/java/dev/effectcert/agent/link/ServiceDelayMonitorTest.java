@@ -78,7 +78,7 @@ class ServiceDelayMonitorTest {
 
         assertThat(recorder.events)
                 .hasSize(ServiceDelayMonitor.MAX_SHAPES + 1)
-                .contains(createDelay(ServiceDelayMonitor.OVERFLOW_SHAPE, 300, 300));
+                .contains(createDelay(ServiceDelayed.OVERFLOW_SHAPE, 300, 300));
     }
 
     private Framer startWait(String request, long timeMs) {

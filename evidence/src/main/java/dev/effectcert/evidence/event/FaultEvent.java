@@ -15,7 +15,8 @@ public sealed interface FaultEvent extends Event {
     /**
      * The fault is confirmed: the process has ended or stopped, the links hold traffic, or the reply was discarded.
      *
-     * @param anchorHeld whether the gateway was still holding its response to the anchoring request
+     * @param anchorHeld whether the gateway was still holding its response to the anchoring request when the fault was
+     *     applied
      */
     record FaultLanded(int fault, boolean anchorHeld) implements FaultEvent {}
 

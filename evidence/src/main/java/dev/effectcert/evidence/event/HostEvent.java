@@ -30,7 +30,17 @@ public sealed interface HostEvent extends Event {
      * @param request the shape: the request's statement, command or route, without ids and numbers
      * @param longestWaitNs the longest that one request had waited by the time of this record
      */
-    record ServiceDelayed(Sender sender, String request, long durationNs, long longestWaitNs) implements HostEvent {}
+    record ServiceDelayed(Sender sender, String request, long durationNs, long longestWaitNs) implements HostEvent {
+        /** The shape of requests in which the proxy can read nothing, as under TLS. */
+        public static final String OPAQUE_SHAPE = "bytes";
+        /** The shape of all requests beyond an incarnation's limit of distinct shapes. */
+        public static final String OVERFLOW_SHAPE = "other requests";
+
+        /** Returns whether the shape can stand for a long poll and for other requests at once. */
+        public boolean hasAmbiguousShape() {
+            return request.equals(OPAQUE_SHAPE) || request.equals(OVERFLOW_SHAPE);
+        }
+    }
 
     /**
      * The host took the {@code durationNs} before this record, at least {@link

@@ -149,6 +149,11 @@ final class ResendAnalysis {
         for (Recorded<Attempt> attempt : List.of(previous, resend)) {
             int host = attempt.event().sender().host();
             delays.addAll(convertPeriods(history.disturbances().streamForHost(host, attempt.getAgent()), agent));
+            delays.addAll(convertPeriods(
+                    history.serviceDelays()
+                            .streamDelays(attempt.event().sender(), 0, TimeRange.INFINITY_NS)
+                            .filter(delay -> delay.kind() == Disturbance.Kind.LONG_SERVICE_DELAY),
+                    agent));
             history.streams()
                     .listSlowAckPeriods(host)
                     .forEach(period -> delays.add(clocks.convertRange(period, attempt.getAgent(), agent)));

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.history.Disturbance.Kind;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,9 @@ public final class ServiceDelays {
     /** From this share on it may be one, or the service was slow even then. */
     private static final double SUSPECTED_LONG_POLL_SHARE = 0.25;
 
+    /** A renewal takes at most this many requests in sequence, so shorter waits prove no expiry however many they are. */
+    private static final int MAX_REQUESTS_PER_RENEWAL = 8;
+
     private record HostRequest(Sender sender, String request) {}
 
     /** Holds the disjoint periods of each kind by their ends. */
@@ -39,15 +43,25 @@ public final class ServiceDelays {
     ServiceDelays(Plan plan, RunLog log) {
         Map<String, Double> quietShares = computeQuietShares(plan, log);
         long stallNs = plan.getStallThreshold().toNanos();
+        Duration takeoverTimeout = plan.getManifest().timings().takeoverTimeout();
+        long significantWaitNs = takeoverTimeout == null ? 0 : takeoverTimeout.toNanos() / MAX_REQUESTS_PER_RENEWAL;
         for (Recorded<ServiceDelayed> record : log.listEvents(ServiceDelayed.class)) {
             ServiceDelayed delay = record.event();
             double quietShare = quietShares.getOrDefault(delay.request(), 0.0);
             if (quietShare < SUSPECTED_LONG_POLL_SHARE) {
-                addDelay(Kind.SERVICE_DELAY, delay.sender(), record, delay.durationNs());
+                addDelay(
+                        delay.longestWaitNs() >= significantWaitNs ? Kind.SERVICE_DELAY : Kind.SUSPECTED_SERVICE_DELAY,
+                        delay.sender(),
+                        record,
+                        delay.durationNs());
                 if (delay.longestWaitNs() >= stallNs) {
-                    addDelay(Kind.LONG_SERVICE_DELAY, delay.sender(), record, delay.longestWaitNs());
+                    addDelay(
+                            Kind.LONG_SERVICE_DELAY,
+                            delay.sender(),
+                            record,
+                            Math.max(delay.durationNs(), delay.longestWaitNs()));
                 }
-            } else if (quietShare < LONG_POLL_SHARE) {
+            } else if (quietShare < LONG_POLL_SHARE || delay.hasAmbiguousShape()) {
                 addDelay(Kind.SUSPECTED_SERVICE_DELAY, delay.sender(), record, delay.durationNs());
             }
         }

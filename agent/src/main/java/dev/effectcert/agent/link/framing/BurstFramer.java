@@ -1,5 +1,6 @@
 package dev.effectcert.agent.link.framing;
 
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -10,7 +11,6 @@ import java.util.regex.Pattern;
 
 /** Frames an unknown protocol: a request is pending from the first client byte after the last server byte. */
 final class BurstFramer implements Framer {
-    private static final String OPAQUE_SHAPE = "bytes";
     private static final int MAX_PREFIX_BYTES = 256;
     /** A shorter first read may be only a length field, so the next read is added to it. */
     private static final int MIN_PREFIX_BYTES = 16;
@@ -58,7 +58,7 @@ final class BurstFramer implements Framer {
                                         .count()
                                 * 3
                         > prefix.length()) {
-            return OPAQUE_SHAPE;
+            return ServiceDelayed.OPAQUE_SHAPE;
         }
         // The limit may have split the last word.
         String text = prefix.length() < MAX_PREFIX_BYTES ? prefix : prefix.replaceFirst("[\\w-]+\\z", "");
@@ -66,7 +66,9 @@ final class BurstFramer implements Framer {
         List<String> words = line.lookingAt()
                 ? findWords(TEXT_WORD, Shapes.removeIds(line.group()), MAX_TEXT_WORDS)
                 : findWords(BINARY_WORD, text, MAX_BINARY_WORDS);
-        return words.isEmpty() ? OPAQUE_SHAPE : OPAQUE_SHAPE + " " + String.join(" ", words);
+        return words.isEmpty()
+                ? ServiceDelayed.OPAQUE_SHAPE
+                : ServiceDelayed.OPAQUE_SHAPE + " " + String.join(" ", words);
     }
 
     private static List<String> findWords(Pattern word, String text, int maxCount) {
