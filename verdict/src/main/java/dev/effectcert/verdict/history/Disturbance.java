@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sender null if it affects every host of {@code agent}, or the services
  * @param period on the clock of {@code agent}
+ * @param doubtNs how much of the start of {@code period} applies only if its record was made unusually late
  */
-public record Disturbance(Kind kind, @Nullable Sender sender, int agent, TimeRange period, List<RecordId> records) {
+public record Disturbance(
+        Kind kind, @Nullable Sender sender, int agent, TimeRange period, List<RecordId> records, long doubtNs) {
+
+    public Disturbance(Kind kind, @Nullable Sender sender, int agent, TimeRange period, List<RecordId> records) {
+        this(kind, sender, agent, period, records, 0);
+    }
 
     /** Faults come before the measurements in which they also show. */
     public enum Kind {
@@ -40,6 +46,8 @@ public record Disturbance(Kind kind, @Nullable Sender sender, int agent, TimeRan
         LONG_SERVICE_DELAY,
         /** A slow status request, or a wait that may be a long poll. */
         SUSPECTED_SERVICE_DELAY,
+        /** A request that waits for work. It disturbs nothing, but its reply can grant a step to a suspended host. */
+        LONG_POLL,
         /** The harness version that recorded the run did not measure service latency. */
         UNMEASURED_SERVICE;
 
@@ -51,6 +59,19 @@ public record Disturbance(Kind kind, @Nullable Sender sender, int agent, TimeRan
     static Disturbance createForRecord(
             Kind kind, @Nullable Sender sender, Recorded<?> record, long startNs, long endNs) {
         return new Disturbance(kind, sender, record.getAgent(), new TimeRange(startNs, endNs), List.of(record.id()));
+    }
+
+    /** Creates a disturbance that began up to {@code detectionDelayNs} before {@code record}, and normally a tenth of that. */
+    static Disturbance createDetected(
+            Kind kind, @Nullable Sender sender, Recorded<?> record, long detectionDelayNs, long endNs) {
+        TimeRange period = new TimeRange(record.timeNs() - detectionDelayNs, endNs);
+        return new Disturbance(
+                kind,
+                sender,
+                record.getAgent(),
+                period,
+                List.of(record.id()),
+                detectionDelayNs - detectionDelayNs / 10);
     }
 
     /** Creates a disturbance that lasted for the {@code durationNs} before {@code record}. */

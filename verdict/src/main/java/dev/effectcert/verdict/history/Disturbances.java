@@ -35,7 +35,7 @@ public final class Disturbances {
         for (Fault fault : plan.getFaults()) {
             log.findFaultEvent(fault, FaultLanded.class)
                     .ifPresent(landing -> log.findFaultEvent(fault, FaultStarted.class)
-                            .ifPresent(start -> addFault(fault, start, landing, log)));
+                            .ifPresent(start -> addFault(fault, start, landing, log, plan)));
         }
         // An exit is recorded after it happened, and the engine may have noticed it first.
         long detectionDelayNs = plan.getStallThreshold().toNanos();
@@ -81,10 +81,13 @@ public final class Disturbances {
         }
     }
 
-    private void addFault(Fault fault, Recorded<FaultStarted> start, Recorded<FaultLanded> landing, RunLog log) {
-        // A lost reply lands when its connections are reset, and is healed only at the end of its scenario.
-        TimeRange period = new TimeRange(
-                start.timeNs(), fault.kind() == Fault.Kind.LOST_REPLY ? landing.timeNs() : log.getFaultEndNs(fault));
+    private void addFault(
+            Fault fault, Recorded<FaultStarted> start, Recorded<FaultLanded> landing, RunLog log, Plan plan) {
+        // Replies are discarded for the settle time from the first, and healing comes only at the end of the scenario.
+        long limitNs = fault.kind() == Fault.Kind.LOST_REPLY
+                ? landing.timeNs() + plan.getSettleTime().toNanos()
+                : TimeRange.INFINITY_NS;
+        TimeRange period = new TimeRange(start.timeNs(), Math.min(limitNs, log.getFaultEndNs(fault)));
         List<RecordId> records = log.getRecordsByFault().getOrDefault(fault.id(), List.of()).stream()
                 .map(EvidenceRecord::id)
                 .toList();
@@ -123,8 +126,7 @@ public final class Disturbances {
                     .anyMatch(known -> known.kind() == Kind.EXIT && sender.equals(known.sender()));
             if (!isFault) {
                 long endNs = findNextTimeNs(exit, readinessByHost.getOrDefault(sender.host(), List.of()).stream());
-                addDisturbance(
-                        Disturbance.createForRecord(Kind.EXIT, sender, exit, exit.timeNs() - detectionDelayNs, endNs));
+                addDisturbance(Disturbance.createDetected(Kind.EXIT, sender, exit, detectionDelayNs, endNs));
             }
         }
     }
@@ -136,8 +138,7 @@ public final class Disturbances {
             long endNs = findNextTimeNs(
                     exit,
                     readiness.stream().filter(ready -> ready.event().service().equals(service)));
-            addDisturbance(Disturbance.createForRecord(
-                    Kind.SERVICE_OUTAGE, null, exit, exit.timeNs() - detectionDelayNs, endNs));
+            addDisturbance(Disturbance.createDetected(Kind.SERVICE_OUTAGE, null, exit, detectionDelayNs, endNs));
         }
     }
 

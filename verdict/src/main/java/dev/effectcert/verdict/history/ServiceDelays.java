@@ -12,6 +12,8 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.history.Disturbance.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -40,9 +42,14 @@ public final class ServiceDelays {
     /** Holds the disjoint periods of each kind by their ends. */
     private final Map<Sender, Map<Kind, NavigableMap<Long, Disturbance>>> delaysBySender = new HashMap<>();
 
+    /** Holds each part of a long poll, from the start of its request, by its end. */
+    private final Map<Sender, NavigableMap<Long, Disturbance>> longPollsBySender = new HashMap<>();
+
+    private final long stallNs;
+
     ServiceDelays(Plan plan, RunLog log) {
         Map<String, Double> quietShares = computeQuietShares(plan, log);
-        long stallNs = plan.getStallThreshold().toNanos();
+        stallNs = plan.getStallThreshold().toNanos();
         Duration takeoverTimeout = plan.getManifest().timings().takeoverTimeout();
         long significantWaitNs = takeoverTimeout == null ? 0 : takeoverTimeout.toNanos() / MAX_REQUESTS_PER_RENEWAL;
         for (Recorded<ServiceDelayed> record : log.listEvents(ServiceDelayed.class)) {
@@ -61,8 +68,16 @@ public final class ServiceDelays {
                             record,
                             Math.max(delay.durationNs(), delay.longestWaitNs()));
                 }
-            } else if (quietShare < LONG_POLL_SHARE || delay.hasAmbiguousShape()) {
-                addDelay(Kind.SUSPECTED_SERVICE_DELAY, delay.sender(), record, delay.durationNs());
+            } else {
+                longPollsBySender
+                        .computeIfAbsent(delay.sender(), _ -> new TreeMap<>())
+                        .put(
+                                record.timeNs(),
+                                Disturbance.createMeasured(
+                                        Kind.LONG_POLL, delay.sender(), record, delay.longestWaitNs()));
+                if (quietShare < LONG_POLL_SHARE || delay.hasAmbiguousShape()) {
+                    addDelay(Kind.SUSPECTED_SERVICE_DELAY, delay.sender(), record, delay.durationNs());
+                }
             }
         }
         for (Recorded<StatusDelayed> record : log.listEvents(StatusDelayed.class)) {
@@ -88,6 +103,15 @@ public final class ServiceDelays {
         return delaysBySender.getOrDefault(sender, Map.of()).values().stream()
                 .flatMap(delays -> delays.tailMap(fromNs).values().stream()
                         .takeWhile(delay -> delay.period().minNs() <= toNs));
+    }
+
+    /** Lists the long polls of {@code sender} around a range on its agent's clock, including all that overlap it. */
+    public List<Disturbance> listLongPolls(Sender sender, long fromNs, long toNs) {
+        // An open request is recorded once per stall threshold.
+        return List.copyOf(longPollsBySender
+                .getOrDefault(sender, Collections.emptyNavigableMap())
+                .subMap(fromNs, Math.max(fromNs, toNs + 2 * stallNs))
+                .values());
     }
 
     private void addDelay(Kind kind, Sender sender, Recorded<?> record, long durationNs) {
@@ -125,20 +149,22 @@ public final class ServiceDelays {
                             seal.getAgent(),
                             new TimeRange(Math.max(start.timeNs(), seal.timeNs() - windowNs), seal.timeNs())));
         }
-        Map<HostRequest, Long> waitsNs = new HashMap<>();
+        Map<HostRequest, List<TimeRange>> waits = new HashMap<>();
         for (Recorded<ServiceDelayed> record : log.listEvents(ServiceDelayed.class)) {
             ServiceDelayed delay = record.event();
             TimeRange window = windowsByAgent.get(record.getAgent());
-            if (window != null) {
-                TimeRange wait = new TimeRange(record.timeNs() - delay.durationNs(), record.timeNs());
-                waitsNs.merge(
-                        new HostRequest(delay.sender(), delay.request()),
-                        window.measureOverlapNs(List.of(wait)),
-                        Long::sum);
+            TimeRange wait = new TimeRange(record.timeNs() - delay.durationNs(), record.timeNs());
+            if (window != null && window.overlapsRange(wait)) {
+                waits.computeIfAbsent(new HostRequest(delay.sender(), delay.request()), _ -> new ArrayList<>())
+                        .add(window.intersectRange(wait));
             }
         }
         Map<String, Double> shares = new HashMap<>();
-        waitsNs.forEach((key, waitNs) -> shares.merge(key.request(), (double) waitNs / windowNs, Math::max));
+        // The parts of one wait overlap.
+        waits.forEach((key, parts) -> shares.merge(
+                key.request(),
+                (double) TimeRange.UNBOUNDED.measureOverlapNs(TimeRange.mergeRanges(parts)) / windowNs,
+                Math::max));
         return shares;
     }
 }

@@ -29,7 +29,7 @@ record DisturbanceSelector(RunHistory history, StepRecords step, EngineTimeouts 
                         streamPeerExits(executor))
                 .flatMap(Function.identity())
                 .filter(disturbance -> disturbance.sender() == null || executor.equals(disturbance.sender()));
-        return Stream.concat(
+        List<Disturbance> disturbances = Stream.concat(
                         ofExecutor,
                         attempts.stream().flatMap(attempt -> Stream.ofNullable(anomalies.get(attempt.id()))))
                 .filter(disturbance ->
@@ -37,6 +37,21 @@ record DisturbanceSelector(RunHistory history, StepRecords step, EngineTimeouts 
                 .map(disturbance -> convertDisturbance(disturbance, agent))
                 .filter(disturbance -> disturbance.period().getLengthNs() >= 0
                         && disturbance.period().maxNs() >= fromNs)
+                .toList();
+        return certainty == Certainty.POSSIBLE ? disturbances : removeShutdownStalls(disturbances);
+    }
+
+    /** A draining host may have closed its server, so its failed health checks do not prove that it was starved. */
+    private List<Disturbance> removeShutdownStalls(List<Disturbance> disturbances) {
+        // A stall is measured from the last check that succeeded.
+        long shutdownNs = disturbances.stream()
+                .filter(stop -> stop.kind() == Kind.STOP)
+                .mapToLong(stop -> stop.period().minNs() - timeouts.stallNs())
+                .reduce(TimeRange.INFINITY_NS, Math::min);
+        return disturbances.stream()
+                .filter(stall -> stall.kind() != Kind.STALL
+                        || stall.sender() == null
+                        || stall.period().minNs() < shutdownNs)
                 .toList();
     }
 
@@ -65,13 +80,15 @@ record DisturbanceSelector(RunHistory history, StepRecords step, EngineTimeouts 
                         Kind.BROKEN_LINK,
                         null,
                         exit.agent(),
-                        new TimeRange(exit.period().minNs(), exit.period().minNs() + timeouts.stallNs()),
-                        exit.records()));
+                        new TimeRange(
+                                exit.period().minNs(), exit.period().minNs() + exit.doubtNs() + timeouts.stallNs()),
+                        exit.records(),
+                        exit.doubtNs()));
     }
 
     private Disturbance convertDisturbance(Disturbance disturbance, int agent) {
         TimeRange period = disturbance.period();
-        TimeRange start = new TimeRange(period.minNs(), period.minNs());
+        TimeRange start = new TimeRange(period.minNs(), period.minNs() + disturbance.doubtNs());
         TimeRange end = new TimeRange(period.maxNs(), period.maxNs());
         return new Disturbance(
                 disturbance.kind(),

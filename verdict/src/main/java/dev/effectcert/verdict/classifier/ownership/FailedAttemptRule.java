@@ -18,11 +18,29 @@ final class FailedAttemptRule implements LossRule {
                                 >= handover.certainty()
                                         .computeMinimumInterruptionNs(
                                                 handover.timeouts().ackNs()))
+                .filter(anomaly -> !isClosedByExit(handover, anomaly))
                 .map(anomaly -> Loss.createRecurring(
                         Loss.Type.FAILED_ATTEMPT,
                         Math.max(handover.claimNs(), findFailureNs(handover, anomaly)),
                         anomaly));
         return Stream.concat(anomalies, findUnseenTimeout(handover).stream());
+    }
+
+    /** An exit that closes the connection before any timeout is one loss, not two. */
+    private static boolean isClosedByExit(Handover handover, Disturbance anomaly) {
+        TimeRange wait = anomaly.period();
+        long timeoutNs = wait.minNs()
+                + handover.certainty()
+                        .computeMinimumInterruptionNs(handover.timeouts().ackNs());
+        // The exit is recorded after the gateway may have seen the connection close.
+        long closedNs = wait.maxNs()
+                + (handover.certainty() == Certainty.PROVEN
+                        ? handover.timeouts().stallNs()
+                        : 0);
+        return anomaly.kind() == Kind.CLOSED_CONNECTION
+                && handover.owner()
+                        .streamDisturbances(Kind.EXIT)
+                        .anyMatch(exit -> exit.period().minNs() <= Math.min(closedNs, timeoutNs));
     }
 
     private static long findFailureNs(Handover handover, Disturbance anomaly) {

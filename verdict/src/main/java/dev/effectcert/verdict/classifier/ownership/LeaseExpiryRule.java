@@ -37,16 +37,22 @@ final class LeaseExpiryRule implements LossRule {
         long claimNs = handover.claimNs();
         EngineTimeouts timeouts = handover.timeouts();
         TimeRange lastLease = new TimeRange(claimNs - timeouts.takeoverNs(), claimNs);
+        // Going on to the next step need not renew a workflow's lease, which a healthy owner keeps at least half
+        // unused.
+        boolean hasWorkflowLease = claimNs == owner.earliestClaimNs() && owner.workflowLeaseNs() < claimNs;
+        long leaseAgeNs = hasWorkflowLease ? Math.min(timeouts.takeoverNs() / 2, claimNs - owner.workflowLeaseNs()) : 0;
         // A measured interruption may have begun with delays that were too short to record.
-        long marginNs = handover.certainty() == Certainty.POSSIBLE ? timeouts.stallNs() : 0;
+        long marginNs = handover.certainty() == Certainty.POSSIBLE ? Math.max(timeouts.stallNs(), leaseAgeNs) : 0;
         long renewalNs = streamInterruptions(owner)
                 .filter(interruption -> interruption.kind() != Kind.UNMEASURED_SERVICE)
                 .filter(interruption -> interruption.period().overlapsRange(lastLease))
                 .mapToLong(interruption -> interruption.period().minNs() - marginNs)
-                .reduce(claimNs, Math::min);
+                .reduce(claimNs - leaseAgeNs, Math::min);
         // A fault's end is recorded only after a health check.
         long runningNs = owner.streamDisturbances(Kind.PAUSE, Kind.LINK_PARTITION)
-                .filter(fault -> fault.period().containsTime(claimNs))
+                // A partition of replies only lets claims through.
+                .filter(fault -> fault.kind() == Kind.PAUSE || handover.certainty() == Certainty.PROVEN)
+                .filter(fault -> fault.period().containsTime(claimNs) && !owner.isPolling(claimNs))
                 .mapToLong(fault -> Math.min(fault.period().maxNs() - timeouts.stallNs(), owner.startNs()))
                 .reduce(Math.max(claimNs, owner.dependencyNs()), Math::max);
         return Math.min(claimNs + timeouts.takeoverNs(), Math.max(runningNs, renewalNs + timeouts.takeoverNs()));

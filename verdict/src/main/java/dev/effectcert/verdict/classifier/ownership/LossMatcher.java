@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,29 +118,33 @@ final class LossMatcher {
     private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
         long claimNs = adjustClaimNs(owner, earliestClaimNs);
         return owner.earliestClaimNs() <= owner.completionNs()
-                && owner.measureLatenessNs() <= getLatenessLimitNs(later.isEmpty())
+                && owner.measureLatenessNs() <= getLatenessLimitNs(owner, later.isEmpty())
                 && (later.isEmpty() || extendOrder(new Predecessor(owner, claimNs), later));
     }
 
     /**
      * Nothing may claim a step of a complete workflow. An execution that shows later was claimed earlier only if it was
-     * slow, which is more credible of one that had been lost.
+     * slow, which is more credible of one that had been lost, and expected of one that waited in an outbox.
      */
-    private long getLatenessLimitNs(boolean isLast) {
+    private long getLatenessLimitNs(Ownership owner, boolean isLast) {
         if (certainty == Certainty.PROVEN) {
-            return isLast ? timeouts.stallNs() : timeouts.recoveryNs();
+            return !isLast && owner.isFromOutbox() && !predecessors.contains(owner.executor())
+                    ? timeouts.recoveryNs()
+                    : timeouts.stallNs();
         }
         return isLast ? timeouts.recoveryNs() : TimeRange.INFINITY_NS;
     }
 
-    /** A crashed service grants no claim, and a paused host gets at most the one for which it was already waiting. */
+    /** A crashed service grants no claim, and a paused host gets only those for which it was already waiting. */
     private long adjustClaimNs(Ownership owner, long claimNs) {
+        // A service can accept requests before its readiness is recorded.
+        long readinessDelayNs = certainty == Certainty.POSSIBLE ? timeouts.stallNs() : 0;
         Stream<TimeRange> outages = owner.streamDisturbances(Kind.SERVICE_OUTAGE)
                 .map(outage -> new TimeRange(
                         outage.period().minNs() + timeouts.stallNs(),
-                        outage.period().maxNs()));
+                        outage.period().maxNs() - readinessDelayNs));
         Stream<TimeRange> pauses = owner.streamDisturbances(Kind.PAUSE)
-                .filter(_ -> predecessors.contains(owner.executor()))
+                .filter(_ -> predecessors.contains(owner.executor()) && !owner.isPolling(claimNs))
                 .map(Disturbance::period);
         return Math.min(
                 owner.startNs(),
@@ -147,6 +152,13 @@ final class LossMatcher {
                         .filter(period -> period.containsTime(claimNs))
                         .mapToLong(TimeRange::maxNs)
                         .reduce(claimNs, Math::max));
+    }
+
+    /** A stop and its exit are one loss, and a host that gave a step up to stop does not normally claim it again. */
+    private boolean hasStopped(Sender executor) {
+        return IntStream.range(0, losses.size())
+                .anyMatch(index -> losses.get(index).type() == Loss.Type.STOP
+                        && predecessors.get(index).equals(executor));
     }
 
     private long findDeadlineNs(int agent, List<List<Ownership>> executions) {
@@ -158,7 +170,7 @@ final class LossMatcher {
     }
 
     private List<Loss> listLosses(Ownership owner, long claimNs, long deadlineNs, @Nullable Sender successor) {
-        if (claimNs > owner.exitNs()) {
+        if (claimNs > owner.exitNs() || (certainty == Certainty.PROVEN && hasStopped(owner.executor()))) {
             return List.of();
         }
         Handover handover = new Handover(owner, claimNs, deadlineNs, successor, timeouts, certainty);

@@ -10,6 +10,7 @@ interface LossRule {
             new StopRule(),
             new LeaseExpiryRule(),
             new StepTimeoutRule(),
+            new LateGrantRule(),
             new FailedAttemptRule(),
             new BrokenLinkRule(),
             new StoreTimeoutRule());

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.classifier.ownership;
 
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.Disturbance.Kind;
@@ -15,11 +16,14 @@ import java.util.stream.Stream;
  * @param earliestClaimNs the executor cannot have had the step before this
  * @param dependencyNs when the executor itself first sent a step on which this one depends, if it did before {@code
  *     startNs}; otherwise {@code earliestClaimNs}
+ * @param workflowLeaseNs if the executor may have held a lease on the workflow since an earlier step, the earliest
+ *     start of that lease; otherwise infinity
  * @param exitNs the executor was gone by this time
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began
  * @param attemptTimesNs ascending; empty for an abandoned step
  * @param disturbances all that touched the executor, its agent, the services or the execution's acks
+ * @param longPolls those of the executor from {@code earliestClaimNs} to {@code startNs}
  */
 record Ownership(
         Sender executor,
@@ -28,11 +32,28 @@ record Ownership(
         long startNs,
         long earliestClaimNs,
         long dependencyNs,
+        long workflowLeaseNs,
         long exitNs,
         long completionNs,
         long dependentNs,
         List<Long> attemptTimesNs,
-        List<Disturbance> disturbances) {
+        List<Disturbance> disturbances,
+        List<Disturbance> longPolls) {
+
+    /**
+     * Returns whether the execution can be expected to have waited in an outbox: another host sent it, or a later
+     * incarnation of an executor that had just sent the previous step.
+     */
+    boolean isFromOutbox() {
+        return start.event() instanceof Attempt attempt
+                && !attempt.sender().equals(executor)
+                && (attempt.sender().host() != executor.host() || workflowLeaseNs < TimeRange.INFINITY_NS);
+    }
+
+    /** Returns whether the store could grant a step at {@code timeNs} without any further request of the executor. */
+    boolean isPolling(long timeNs) {
+        return longPolls.stream().anyMatch(poll -> poll.period().containsTime(timeNs));
+    }
 
     Stream<Disturbance> streamDisturbances(Kind... kinds) {
         return disturbances.stream().filter(disturbance -> List.of(kinds).contains(disturbance.kind()));
@@ -42,7 +63,7 @@ record Ownership(
     long findHealthyPeriodEndNs(long durationNs) {
         return attemptTimesNs.isEmpty()
                 ? TimeRange.INFINITY_NS
-                : listHealthyPeriods(attemptTimesNs.getLast(), TimeRange.INFINITY_NS).stream()
+                : listHealthyPeriods(attemptTimesNs.getLast(), TimeRange.INFINITY_NS, disturbances.stream()).stream()
                         .filter(period -> period.getLengthNs() >= durationNs)
                         .mapToLong(period -> period.minNs() + durationNs)
                         .findFirst()
@@ -56,13 +77,16 @@ record Ownership(
 
     /** Returns how long the executor was undisturbed between the workflow's completion and the execution's start. */
     long measureLatenessNs() {
-        return listHealthyPeriods(completionNs, startNs).stream()
+        // A hold at the gate before the start belongs to another execution.
+        return listHealthyPeriods(
+                        completionNs, startNs, disturbances.stream().filter(hold -> hold.kind() != Kind.GATE_HOLD))
+                .stream()
                 .mapToLong(TimeRange::getLengthNs)
                 .sum();
     }
 
-    private List<TimeRange> listHealthyPeriods(long fromNs, long toNs) {
+    private static List<TimeRange> listHealthyPeriods(long fromNs, long toNs, Stream<Disturbance> causes) {
         return new TimeRange(fromNs, toNs)
-                .subtractRanges(disturbances.stream().map(Disturbance::period).toList());
+                .subtractRanges(causes.map(Disturbance::period).toList());
     }
 }

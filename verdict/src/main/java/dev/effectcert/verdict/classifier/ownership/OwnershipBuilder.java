@@ -16,6 +16,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -77,7 +80,9 @@ final class OwnershipBuilder {
 
     /** Lists the ownerships of a step without an effect. One that never entered a gate can have been on any host. */
     List<Ownership> listAbandoners(Recorded<?> opening, Recorded<?> end) {
+        // A body that began only after the end need not belong to the claim that was abandoned.
         List<Sender> entrants = step.listEvents(GateEntered.class).stream()
+                .filter(entry -> certainty == Certainty.PROVEN || !clocks.isBefore(end, entry))
                 .map(entry -> entry.event().sender())
                 .toList();
         return (entrants.isEmpty() ? history.incarnations().listAll() : entrants)
@@ -90,7 +95,21 @@ final class OwnershipBuilder {
     private List<? extends Recorded<?>> listTriggers() {
         return workflow.awaitsDispatch() && step.getStep() == workflow.firstStep()
                 ? step.listEvents(Dispatched.class).stream().limit(1).toList()
-                : step.getDependencyAttempts();
+                : listAttemptsOfLastDependency();
+    }
+
+    /** A step that joins branches waits for all of them. */
+    private List<Recorded<Attempt>> listAttemptsOfLastDependency() {
+        int agent = step.getAttempts().getFirst().getAgent();
+        return step.getDependencyAttempts().stream()
+                .collect(Collectors.groupingBy(attempt -> attempt.event().step(), TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .max(Comparator.comparingLong(attempts -> attempts.stream()
+                        .mapToLong(attempt -> selectStartNs(attempt, agent))
+                        .min()
+                        .orElseThrow()))
+                .orElse(List.of());
     }
 
     /** Removes the first win that can have led to {@code execution}, and returns the record that allowed that claim. */
@@ -140,18 +159,23 @@ final class OwnershipBuilder {
                 .orElse(certainty.selectStartNs(TimeRange.UNBOUNDED));
         TimeRange lifetime = history.incarnations().getLifetime(executor);
         long claimNs = Math.max(lifetime.minNs(), Math.min(openingNs, startNs));
-        long dependencyNs = step.getDependencyAttempts().stream()
+        OptionalLong dependencyNs = step.getDependencyAttempts().stream()
                 .filter(attempt -> attempt.event().sender().equals(executor) && attempt.timeNs() <= startNs)
                 .mapToLong(Recorded::timeNs)
-                .min()
-                .orElse(claimNs);
+                .min();
+        long workflowLeaseNs = history.log()
+                .findSubmission(workflow)
+                .filter(_ -> dependencyNs.isPresent())
+                .map(submission -> selectStartNs(submission, agent))
+                .orElse(TimeRange.INFINITY_NS);
         return new Ownership(
                 executor,
                 agent,
                 start,
                 startNs,
                 claimNs,
-                dependencyNs,
+                dependencyNs.orElse(claimNs),
+                workflowLeaseNs,
                 lifetime.maxNs(),
                 selectFirstDeadlineNs(history.log().findCompletion(workflow).stream(), agent),
                 selectFirstDeadlineNs(step.getDependentStarts().stream(), agent),
@@ -159,7 +183,8 @@ final class OwnershipBuilder {
                         .map(attempt -> selectStartNs(attempt, agent))
                         .sorted()
                         .toList(),
-                selector.selectDisturbances(executor, agent, claimNs, attempts));
+                selector.selectDisturbances(executor, agent, claimNs, attempts),
+                history.serviceDelays().listLongPolls(executor, claimNs, startNs));
     }
 
     private long selectStartNs(Recorded<?> record, int agent) {

@@ -7,7 +7,11 @@ import java.util.stream.Stream;
 final class StopRule implements LossRule {
     @Override
     public Stream<Loss> streamLosses(Handover handover) {
-        long sentNs = handover.owner().attemptTimesNs().stream().findFirst().orElse(handover.claimNs());
+        // An attempt after the exit came from an outbox.
+        long sentNs = handover.owner().attemptTimesNs().stream()
+                .filter(timeNs -> timeNs <= handover.owner().exitNs())
+                .findFirst()
+                .orElse(handover.claimNs());
         return handover.owner()
                 .streamDisturbances(Kind.STOP)
                 .map(stop -> Loss.createSingleUse(
