@@ -1,0 +1,43 @@
+package dev.effectcert.verdict.simulation;
+
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Plan;
+import java.util.List;
+
+/**
+ * What the parts of one simulation share.
+ *
+ * @param agentStalls for each agent, holds what its gateway and its link proxy would do
+ */
+record Context(
+        EventLoop loop,
+        RandomSource random,
+        EngineDesign design,
+        Plan plan,
+        EvidenceLog log,
+        Truth truth,
+        List<HoldQueue> agentStalls) {
+
+    long getTimeNs() {
+        return loop.getTimeNs();
+    }
+
+    long getStallThresholdNs() {
+        return plan.getStallThreshold().toNanos();
+    }
+
+    void recordHostEvent(Sender sender, Event event) {
+        log.recordEvent(Workload.getAgent(sender.host()), event);
+    }
+
+    /** Runs {@code action} after the latency of one network hop. */
+    void sendMessage(Runnable action) {
+        loop.scheduleAction(random.drawNs(50_000, 2_000_000), action);
+    }
+
+    /** Runs {@code action} on the agent of {@code sender}, once that agent is not stalled. */
+    void runOnAgent(Sender sender, Runnable action) {
+        agentStalls.get(Workload.getAgent(sender.host())).runAction(action);
+    }
+}

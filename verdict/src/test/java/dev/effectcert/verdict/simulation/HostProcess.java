@@ -1,0 +1,57 @@
+package dev.effectcert.verdict.simulation;
+
+import dev.effectcert.evidence.event.Sender;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One incarnation of a host. Its actions wait while it is paused, and are discarded once it has exited. */
+final class HostProcess {
+    final Sender sender;
+    /** Used only by an engine with host leases. */
+    final Lease hostLease = new Lease();
+
+    private final Context context;
+    private final HoldQueue pauses = new HoldQueue();
+    private final List<Runnable> exitListeners = new ArrayList<>();
+    private boolean isAlive = true;
+
+    HostProcess(Context context, Sender sender) {
+        this.context = context;
+        this.sender = sender;
+    }
+
+    void runAction(Runnable action) {
+        if (!isAlive) {
+            return;
+        }
+        if (pauses.isHeld()) {
+            // Threads resume in any order, so a timeout can fire before a reply that arrived in time is read.
+            pauses.runAction(() -> scheduleAction(context.random().drawNs(0, 1_000_000), action));
+        } else {
+            action.run();
+        }
+    }
+
+    void scheduleAction(long delayNs, Runnable action) {
+        context.loop().scheduleAction(delayNs, () -> runAction(action));
+    }
+
+    HoldQueue getPauses() {
+        return pauses;
+    }
+
+    boolean isAlive() {
+        return isAlive;
+    }
+
+    void addExitListener(Runnable listener) {
+        exitListeners.add(listener);
+    }
+
+    void exitProcess() {
+        if (isAlive) {
+            isAlive = false;
+            exitListeners.forEach(Runnable::run);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.effectcert.verdict.simulation;
+
+import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
+import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Judge;
+import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.Status;
+import dev.effectcert.verdict.simulation.VisibleViolations.Rule;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The truth of one simulated history, beside the judge's findings about its steps.
+ *
+ * @param faultNames the kinds of fault that occurred
+ * @param errors the wrong verdicts, and any contradiction within the simulator
+ */
+record JudgedHistory(
+        long seed, EngineDesign design, List<JudgedStep> steps, Set<String> faultNames, List<String> errors) {
+
+    static final String UNCONFIRMED_FAULT = "UNCONFIRMED";
+
+    /** A run as small as a simulation never passes the others, which need races and scenarios. */
+    private static final Set<Requirement> JUDGED_REQUIREMENTS =
+            EnumSet.of(Requirement.SINGLE_EFFECT, Requirement.NO_LOST_EFFECT, Requirement.STABLE_IDENTITY);
+
+    /** @param visibleRule why the records alone show a violation */
+    record JudgedStep(
+            int step, int effectCount, boolean isViolated, Optional<Rule> visibleRule, List<Finding> findings) {
+        Outcome getOutcome() {
+            return computeOutcome(findings.stream());
+        }
+    }
+
+    /** Uses its own threads, because the judge's parallel streams would wait behind these tasks in the common pool. */
+    static List<JudgedHistory> judgeSeeds(long firstSeed, int count) {
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+            List<CompletableFuture<JudgedHistory>> futures = LongStream.range(firstSeed, firstSeed + count)
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> judgeSeed(seed), executor))
+                    .toList();
+            return futures.stream().map(CompletableFuture::join).toList();
+        }
+    }
+
+    static JudgedHistory judgeSeed(long seed) {
+        Simulation simulation = Simulation.runSimulation(seed);
+        Context context = simulation.context;
+        List<Finding> findings = new ArrayList<>();
+        List<String> errors = new ArrayList<>();
+        Judge.judgeEvidence(simulation.evidence, (requirement, finding) -> {
+            if (finding.reason() == Reason.CHECKER_FAILED || requirement == Requirement.EVIDENCE_COMPLETE) {
+                errors.add("the judge could not judge %s: %s".formatted(requirement, finding));
+            } else if (finding.step() != null && JUDGED_REQUIREMENTS.contains(requirement)) {
+                findings.add(finding);
+            }
+        });
+        List<JudgedStep> steps = IntStream.range(0, context.plan().getStepCount())
+                .mapToObj(step -> judgeStep(context, step, findings))
+                .toList();
+        steps.forEach(step -> findError(context.design(), step)
+                .ifPresent(error -> errors.add("step %s %s: %s".formatted(step.step(), error, step))));
+        return new JudgedHistory(seed, context.design(), steps, listFaultNames(simulation), errors);
+    }
+
+    private static JudgedStep judgeStep(Context context, int step, List<Finding> findings) {
+        int effectCount = context.truth().countEffects(step);
+        return new JudgedStep(
+                step,
+                effectCount,
+                context.truth().isViolated(step),
+                effectCount == 1 ? Optional.empty() : new VisibleViolations(context, step).findRule(),
+                findings.stream().filter(finding -> finding.step() == step).toList());
+    }
+
+    /** Each step is compared by itself, so that a right finding on one step cannot hide a wrong one on another. */
+    private static Optional<String> findError(EngineDesign design, JudgedStep step) {
+        if (!step.isViolated()) {
+            if (step.visibleRule().isPresent()) {
+                return Optional.of("has no violation, but the simulator's rules find one in its records");
+            }
+            return Optional.of("has no violation, but the judge fails it")
+                    .filter(_ -> step.getOutcome() == Outcome.FAIL);
+        }
+        if (design.hasMutation(Mutation.NONE)) {
+            return Optional.of("has a violation, although the simulated engine should be correct");
+        }
+        return step.visibleRule()
+                .filter(_ -> step.getOutcome() == Outcome.PASS)
+                .map(_ -> "has a visible violation, but the judge passes it");
+    }
+
+    private static Set<String> listFaultNames(Simulation simulation) {
+        Set<String> names = new TreeSet<>();
+        simulation.getUnplannedFaultKinds().forEach(kind -> names.add(kind.name()));
+        EvidenceLog log = simulation.context.log();
+        List<Fault> faults = simulation.context.plan().getFaults();
+        log.streamEntries(FaultLanded.class)
+                .map(entry -> faults.get(entry.event().fault()))
+                .forEach(fault -> names.add(
+                        fault.role() == Fault.Role.SERVICES
+                                ? fault.role().name()
+                                : fault.partition() == null
+                                        ? fault.kind().name()
+                                        : fault.partition().toString()));
+        if (log.streamEntries(FaultSkipped.class)
+                .anyMatch(entry -> entry.event().reason() == SkipReason.NOT_CONFIRMED)) {
+            names.add(UNCONFIRMED_FAULT);
+        }
+        return names;
+    }
+
+    private static Outcome computeOutcome(Stream<Finding> findings) {
+        List<Status> statuses =
+                findings.map(finding -> finding.reason().getStatus()).toList();
+        if (statuses.contains(Status.UNMET)) {
+            return Outcome.FAIL;
+        }
+        return statuses.stream().allMatch(Status.MET::equals) ? Outcome.PASS : Outcome.BLOCKED;
+    }
+
+    Outcome getOutcome() {
+        return computeOutcome(steps.stream().flatMap(step -> step.findings().stream()));
+    }
+
+    boolean isCorrectEngine() {
+        return design.hasMutation(Mutation.NONE);
+    }
+
+    boolean hasRepeat() {
+        return steps.stream().anyMatch(step -> step.effectCount() > 1);
+    }
+
+    boolean hasMissingEffect() {
+        return steps.stream().anyMatch(step -> step.effectCount() == 0);
+    }
+
+    boolean hasViolation() {
+        return steps.stream().anyMatch(JudgedStep::isViolated);
+    }
+
+    boolean hasVisibleViolation() {
+        return steps.stream().anyMatch(step -> step.visibleRule().isPresent());
+    }
+}

@@ -1,0 +1,108 @@
+package dev.effectcert.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.verdict.Outcome;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares the judge with the truth of simulated histories. The system properties {@code simulation.count} and {@code
+ * simulation.firstSeed} select the seeds, and {@code simulation.print} prints the history of one seed.
+ */
+class LeaseSimulationTest {
+    private static final int DEFAULT_COUNT = 2000;
+    private static final int MAX_PRINTED_HISTORIES = 3;
+
+    private static List<JudgedHistory> histories;
+
+    @BeforeAll
+    static void judgeHistories() {
+        histories = JudgedHistory.judgeSeeds(
+                Long.getLong("simulation.firstSeed", 1), Integer.getInteger("simulation.count", DEFAULT_COUNT));
+        System.out.println(new SummaryTable(histories).formatSummary());
+        Long printedSeed = Long.getLong("simulation.print");
+        if (printedSeed != null) {
+            System.out.println(HistoryPrinter.formatHistory(JudgedHistory.judgeSeed(printedSeed)));
+        }
+    }
+
+    @Test
+    void shouldGiveNoWrongVerdict() {
+        List<JudgedHistory> wrong = histories.stream()
+                .filter(history -> !history.errors().isEmpty())
+                .toList();
+        wrong.stream()
+                .limit(MAX_PRINTED_HISTORIES)
+                .map(HistoryPrinter::formatHistory)
+                .forEach(System.out::println);
+        assertThat(wrong.stream().map(JudgedHistory::seed))
+                .as("seeds with a wrong verdict")
+                .isEmpty();
+    }
+
+    @Test
+    void shouldFailEveryMutant() {
+        assertThat(histories.stream()
+                        .filter(history -> history.hasViolation() && history.getOutcome() == Outcome.FAIL)
+                        .map(history -> history.design().mutation())
+                        .distinct())
+                .containsExactlyInAnyOrderElementsOf(EnumSet.complementOf(EnumSet.of(Mutation.NONE)));
+    }
+
+    /** A judge that blocked every repeat would give no wrong verdict. */
+    @Test
+    void shouldPassMostRepeatsAndAbandonmentsOfCorrectEngines() {
+        List<Outcome> outcomes = histories.stream()
+                .filter(history -> history.isCorrectEngine() && (history.hasRepeat() || history.hasMissingEffect()))
+                .map(JudgedHistory::getOutcome)
+                .toList();
+        assertThat(outcomes).hasSizeGreaterThan(histories.size() / 10);
+        assertThat(outcomes).filteredOn(Outcome.PASS::equals).hasSizeGreaterThan(outcomes.size() * 99 / 100);
+    }
+
+    @Test
+    void shouldFindMostViolationsVisibleAndUseEveryRule() {
+        List<JudgedHistory> violations =
+                histories.stream().filter(JudgedHistory::hasViolation).toList();
+        assertThat(violations).filteredOn(JudgedHistory::hasVisibleViolation).hasSizeGreaterThan(violations.size() / 2);
+        assertThat(violations.stream()
+                        .flatMap(history -> history.steps().stream())
+                        .flatMap(step -> step.visibleRule().stream()))
+                .contains(VisibleViolations.Rule.values());
+    }
+
+    @Test
+    void shouldApplyEveryKindOfFault() {
+        List<String> expected = new ArrayList<>(List.of(Fault.Role.SERVICES.name(), JudgedHistory.UNCONFIRMED_FAULT));
+        EnumSet.complementOf(EnumSet.of(Fault.Kind.PARTITION)).forEach(kind -> expected.add(kind.name()));
+        EnumSet.allOf(UnplannedFaults.Kind.class).forEach(kind -> expected.add(kind.name()));
+        for (Partition.Target target : Partition.Target.values()) {
+            for (Partition.Direction direction : Partition.Direction.values()) {
+                expected.add(new Partition(target, direction).toString());
+            }
+        }
+        Set<String> applied = histories.stream()
+                .flatMap(history -> history.faultNames().stream())
+                .collect(Collectors.toSet());
+        assertThat(applied).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void shouldReproduceAHistoryFromItsSeed() {
+        for (JudgedHistory history : histories.subList(0, 20)) {
+            assertThat(Simulation.runSimulation(history.seed()).context.log().getEntries())
+                    .isEqualTo(Simulation.runSimulation(history.seed())
+                            .context
+                            .log()
+                            .getEntries());
+        }
+    }
+}

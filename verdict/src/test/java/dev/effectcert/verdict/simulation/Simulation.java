@@ -1,0 +1,145 @@
+package dev.effectcert.verdict.simulation;
+
+import static dev.effectcert.verdict.simulation.RandomSource.MILLISECOND_NS;
+
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.Sealed;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.HostGroup;
+import dev.effectcert.plan.PlannedWorkflow.Purpose;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** One run of a simulated engine under a simulated harness, which is a pure function of its seed. */
+final class Simulation {
+    private static final long TIME_LIMIT_NS = 600_000 * MILLISECOND_NS;
+
+    final Context context;
+    final SimulatedEvidence evidence;
+
+    private final EventLoop loop = new EventLoop();
+    private final StoreServer server;
+    private final Gateway gateway;
+    private final List<Host> hosts;
+    private final FaultInjector faults;
+    private final UnplannedFaults unplannedFaults;
+    private int nextDispatch;
+    private int nextCanaryStep;
+
+    private Simulation(long seed) {
+        var random = new RandomSource(seed);
+        EngineDesign design = EngineDesign.drawDesign(random);
+        var log = new EvidenceLog(loop, random);
+        evidence = new SimulatedEvidence(seed, design.createManifest(), Workload.drawSchedule(random, design), log);
+        context = new Context(
+                loop,
+                random,
+                design,
+                evidence.getPlan(),
+                log,
+                new Truth(loop, design),
+                Workload.GROUPS.stream().map(_ -> new HoldQueue()).toList());
+        server = new StoreServer(context);
+        gateway = new Gateway(context);
+        hosts = IntStream.range(0, Workload.HOST_COUNT)
+                .mapToObj(index -> new Host(context, index, server, gateway))
+                .toList();
+        faults = new FaultInjector(context, hosts, server);
+        unplannedFaults = new UnplannedFaults(context, hosts, server, gateway);
+        gateway.setAnchorListener(faults);
+        nextCanaryStep = context.plan().getFirstCanaryStep();
+    }
+
+    static Simulation runSimulation(long seed) {
+        var simulation = new Simulation(seed);
+        simulation.runPhases();
+        return simulation;
+    }
+
+    Set<UnplannedFaults.Kind> getUnplannedFaultKinds() {
+        return unplannedFaults.getAppliedKinds();
+    }
+
+    private void runPhases() {
+        recordOnAllAgents(new ServiceLatencyMonitored());
+        recordOnAllAgents(new PhaseStarted(Phase.SERVICES));
+        context.log().recordEvent(0, new ServiceReady("store"));
+        Workload.GROUPS.forEach(group ->
+                loop.repeatAction(1000 * MILLISECOND_NS, () -> context.log().recordClockMarker(group.index())));
+        recordOnAllAgents(new PhaseStarted(Phase.HOSTS));
+        hosts.forEach(host -> host.startProcess(() -> {}));
+        runUntil(this::areHostsReady);
+
+        runWorkflows(Phase.CONTROLS, Purpose.CONTROL);
+        runWorkflows(Phase.LOAD, Purpose.LOAD);
+        recordOnAllAgents(new PhaseStarted(Phase.HEALING));
+        faults.skipPendingFaults();
+        runUntil(() -> faults.isIdle() && unplannedFaults.isIdle() && server.isUp() && areHostsReady());
+
+        recordOnAllAgents(new PhaseStarted(Phase.QUIET));
+        loop.repeatAction(context.plan().getProfile().windows().canaryLapse().toNanos() / 2, this::plantCanaries);
+        long quietStartNs = loop.getTimeNs();
+        long windowNs = context.plan().getQuietWindow().toNanos() + 10 * MILLISECOND_NS;
+        runUntil(() -> loop.getTimeNs() > Math.max(quietStartNs, gateway.getLastRequestNs()) + windowNs);
+        recordOnAllAgents(new Sealed());
+    }
+
+    private void runWorkflows(Phase phase, Purpose purpose) {
+        recordOnAllAgents(new PhaseStarted(phase));
+        List<WorkflowDriver> drivers = context.plan().getWorkflows().stream()
+                .filter(workflow -> workflow.purpose() == purpose)
+                .map(workflow -> {
+                    var driver = new WorkflowDriver(context, hosts, workflow, () -> nextDispatch++);
+                    loop.scheduleAction(context.random().drawDelayNs(1, purpose == Purpose.LOAD ? 6000 : 10), () -> {
+                        driver.startWorkflow();
+                        if (purpose == Purpose.LOAD) {
+                            faults.noteWorkflowStart(workflow.index());
+                            unplannedFaults.scheduleFaults();
+                        }
+                    });
+                    return driver;
+                })
+                .toList();
+        runUntil(() -> drivers.stream().allMatch(WorkflowDriver::isComplete));
+    }
+
+    private boolean areHostsReady() {
+        return hosts.stream().allMatch(Host::isReady);
+    }
+
+    private void runUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            if (loop.getTimeNs() > TIME_LIMIT_NS) {
+                throw new IllegalStateException("seed %s of %s did not end within %s ns of simulated time"
+                        .formatted(evidence.getRun().seed(), context.design(), TIME_LIMIT_NS));
+            }
+            loop.runFor(50 * MILLISECOND_NS);
+        }
+    }
+
+    private void plantCanaries() {
+        for (HostGroup group : Workload.GROUPS) {
+            int step = nextCanaryStep++;
+            for (String execution : List.of("first", "first", "second")) {
+                context.log()
+                        .recordEvent(
+                                group.index(),
+                                new Attempt(
+                                        step, Sender.CANARY, "step" + step, execution + step, execution + step, ""));
+            }
+            context.log().recordEvent(group.index(), new CanaryPlanted(step, 0, 2, 3));
+        }
+    }
+
+    private void recordOnAllAgents(Event event) {
+        Workload.GROUPS.forEach(group -> context.log().recordEvent(group.index(), event));
+    }
+}

@@ -1,0 +1,217 @@
+package dev.effectcert.verdict.simulation;
+
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Carries a process's requests through its agent's proxy to the store, and records their waits as the proxy does. */
+final class StoreClient {
+    static final String LONG_POLL_SHAPE = "long poll";
+
+    private final Context context;
+    private final HostProcess process;
+    private final HostNetwork network;
+    private final StoreServer server;
+    private final Set<Call<?>> openCalls = new LinkedHashSet<>();
+
+    StoreClient(Context context, HostProcess process, HostNetwork network, StoreServer server) {
+        this.context = context;
+        this.process = process;
+        this.network = network;
+        this.server = server;
+        process.addExitListener(() -> List.copyOf(openCalls).forEach(Call::handleExit));
+    }
+
+    /** After {@code onFailure}, the transaction may have run, or may still run. */
+    <T> void sendRequest(String shape, Supplier<T> transaction, Consumer<T> onReply, Runnable onFailure) {
+        new Call<T>(shape, 0, _ -> Optional.of(transaction.get()), onReply, onFailure).startCall();
+    }
+
+    /** Sends the request until it is answered. Its transaction runs once, as under an idempotency key. */
+    <T> void retryRequest(String shape, Supplier<T> transaction, Consumer<T> onReply) {
+        var idempotent = new IdempotentTransaction<>(transaction);
+        sendRequest(shape, idempotent, onReply, () -> scheduleRetry(() -> retryRequest(shape, idempotent, onReply)));
+    }
+
+    void sendLongPoll(LongPoll<Optional<Grant>> poll, Consumer<Optional<Grant>> onReply, Runnable onFailure) {
+        new Call<>(LONG_POLL_SHAPE, context.design().pollIntervalNs(), poll, onReply, onFailure).startCall();
+    }
+
+    void scheduleRetry(Runnable action) {
+        process.scheduleAction(context.random().drawDelayNs(20, 200), action);
+    }
+
+    interface LongPoll<T> {
+        /** Returns no reply to keep waiting, which is allowed only if {@code mayWait}. */
+        Optional<T> findReply(boolean mayWait);
+    }
+
+    /** Runs {@code transaction} on its first call, and returns the same result from every call. */
+    static final class IdempotentTransaction<T> implements Supplier<T> {
+        private final Supplier<T> transaction;
+        private T result;
+
+        IdempotentTransaction(Supplier<T> transaction) {
+            this.transaction = transaction;
+        }
+
+        boolean hasRun() {
+            return result != null;
+        }
+
+        @Override
+        public T get() {
+            if (!hasRun()) {
+                result = transaction.get();
+            }
+            return result;
+        }
+    }
+
+    private final class Call<T> implements StoreServer.Request {
+        private final String shape;
+        private final long pollDurationNs;
+        private final LongPoll<T> transaction;
+        private final Consumer<T> onReply;
+        private final Runnable onFailure;
+        private Optional<T> reply = Optional.empty();
+        private boolean isWaiting;
+        private boolean isClosedAtStore;
+        private long pollEndNs;
+        private long waitStartNs;
+        private long partStartNs;
+
+        Call(String shape, long pollDurationNs, LongPoll<T> transaction, Consumer<T> onReply, Runnable onFailure) {
+            this.shape = shape;
+            this.pollDurationNs = pollDurationNs;
+            this.transaction = transaction;
+            this.onReply = onReply;
+            this.onFailure = onFailure;
+        }
+
+        void startCall() {
+            openCalls.add(this);
+            process.scheduleAction(pollDurationNs + context.design().requestTimeoutNs(), () -> {
+                if (openCalls.contains(this)) {
+                    closeConnection();
+                    onFailure.run();
+                }
+            });
+            sendToProxy(() -> {
+                isWaiting = openCalls.contains(this);
+                waitStartNs = context.getTimeNs();
+                partStartNs = waitStartNs;
+                recordWaitPeriodically();
+                forwardToStore(() -> {
+                    pollEndNs = context.getTimeNs() + pollDurationNs;
+                    server.acceptRequest(this);
+                });
+            });
+        }
+
+        void handleExit() {
+            endWait();
+            closeConnection();
+        }
+
+        private void closeConnection() {
+            openCalls.remove(this);
+            sendToProxy(() -> {
+                endWait();
+                forwardToStore(() -> isClosedAtStore = true);
+            });
+        }
+
+        private void sendToProxy(Runnable action) {
+            context.sendMessage(() -> context.runOnAgent(process.sender, action));
+        }
+
+        /** The proxy measures as it reads, so a wait includes a partition's hold of the request, but not of the reply. */
+        private void forwardToStore(Runnable action) {
+            network.toServices.runAction(() -> context.runOnAgent(process.sender, () -> crossServiceAgent(action)));
+        }
+
+        private void crossServiceAgent(Runnable action) {
+            context.agentStalls().getFirst().runAction(action);
+        }
+
+        @Override
+        public int getHost() {
+            return process.sender.host();
+        }
+
+        @Override
+        public String getShape() {
+            return shape;
+        }
+
+        @Override
+        public boolean hasReply() {
+            return reply.isPresent();
+        }
+
+        @Override
+        public boolean runTransaction() {
+            if (pollDurationNs > 0 && isClosedAtStore) {
+                // The store drops a long poll whose connection has closed.
+                return true;
+            }
+            reply = transaction.findReply(context.getTimeNs() < pollEndNs);
+            return reply.isPresent();
+        }
+
+        @Override
+        public void sendReply() {
+            crossServiceAgent(() -> context.runOnAgent(process.sender, () -> {
+                boolean isDiscarded = isWaiting && reply.isPresent() && network.discardReply();
+                endWait();
+                network.fromServices.runAction(() -> context.sendMessage(() -> process.runAction(() -> {
+                    if (openCalls.remove(this)) {
+                        reply.filter(_ -> !isDiscarded).ifPresentOrElse(onReply, onFailure);
+                    }
+                })));
+            }));
+        }
+
+        @Override
+        public void resetConnection() {
+            reply = Optional.empty();
+            sendReply();
+        }
+
+        private void recordWaitPeriodically() {
+            context.loop()
+                    .scheduleAction(
+                            context.getStallThresholdNs(),
+                            () -> context.runOnAgent(process.sender, () -> {
+                                if (isWaiting) {
+                                    recordWait();
+                                    recordWaitPeriodically();
+                                }
+                            }));
+        }
+
+        private void endWait() {
+            if (isWaiting) {
+                recordWait();
+                isWaiting = false;
+            }
+        }
+
+        private void recordWait() {
+            long nowNs = context.getTimeNs();
+            long thresholdNs = context.plan().getServiceDelayThreshold().toNanos();
+            if (nowNs - waitStartNs >= thresholdNs) {
+                context.recordHostEvent(
+                        process.sender,
+                        new ServiceDelayed(process.sender, shape, nowNs - partStartNs, nowNs - waitStartNs));
+                // Consecutive parts overlap.
+                partStartNs = nowNs - thresholdNs;
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package dev.effectcert.verdict.simulation;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The process that serves the {@link StepTable}. It can be slow or down, and loses no committed transaction. */
+final class StoreServer {
+    /** A request as the server sees it. */
+    interface Request {
+        int getHost();
+
+        String getShape();
+
+        boolean hasReply();
+
+        /** Runs the transaction, and returns false if the request is a long poll that must keep waiting. */
+        boolean runTransaction();
+
+        void sendReply();
+
+        void resetConnection();
+    }
+
+    final StepTable table;
+
+    private final Context context;
+    private final Set<Request> pendingRequests = new LinkedHashSet<>();
+    private boolean isUp = true;
+    private long slowUntilNs;
+    private Predicate<Request> isSlow = _ -> false;
+
+    StoreServer(Context context) {
+        this.context = context;
+        table = new StepTable(context);
+    }
+
+    void acceptRequest(Request request) {
+        if (isUp) {
+            pendingRequests.add(request);
+            continueRequest(request, () -> serveRequest(request));
+        } else {
+            request.resetConnection();
+        }
+    }
+
+    private void serveRequest(Request request) {
+        if (request.runTransaction()) {
+            continueRequest(request, () -> {
+                pendingRequests.remove(request);
+                request.sendReply();
+            });
+        } else {
+            context.loop()
+                    .scheduleAction(
+                            context.random().drawDelayNs(20, 300),
+                            () -> continueRequest(request, () -> serveRequest(request)));
+        }
+    }
+
+    /** A slow store can block a request before its transaction, or between that and the reply. */
+    private void continueRequest(Request request, Runnable action) {
+        long delayNs = context.random().drawNs(10_000, 1_000_000);
+        if (context.getTimeNs() < slowUntilNs && isSlow.test(request)) {
+            delayNs += slowUntilNs - context.getTimeNs();
+        }
+        context.loop().scheduleAction(delayNs, () -> {
+            if (pendingRequests.contains(request)) {
+                action.run();
+            }
+        });
+    }
+
+    void delayRequests(long durationNs, Predicate<Request> condition) {
+        slowUntilNs = context.getTimeNs() + durationNs;
+        isSlow = condition;
+    }
+
+    boolean isUp() {
+        return isUp;
+    }
+
+    void crashServer() {
+        isUp = false;
+        List.copyOf(pendingRequests).forEach(Request::resetConnection);
+        pendingRequests.clear();
+    }
+
+    void restartServer() {
+        isUp = true;
+        if (context.design().hasMutation(Mutation.REOPENED_AFTER_RESTART)) {
+            context.loop().scheduleAction(context.random().drawDelayNs(10, 5000), table::reopenCompletedWorkflows);
+        }
+    }
+}

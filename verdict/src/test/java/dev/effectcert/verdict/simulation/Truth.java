@@ -1,0 +1,95 @@
+package dev.effectcert.verdict.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides whether a step broke its guarantee, from what really happened: an execution may begin only if the step is
+ * incomplete and each earlier execution has been lost. It knows no mutation, and reads no record.
+ */
+final class Truth {
+    private final EventLoop loop;
+    private final EngineDesign design;
+    private final Map<Integer, List<Grant>> grantsByStep = new HashMap<>();
+    /** Whether a grant was lost. The first entry is final, so a loss after its successor began does not count. */
+    private final Map<Grant, Boolean> losses = new HashMap<>();
+
+    private final Set<Grant> witnessedGrants = new HashSet<>();
+    private final Set<Grant> grantsAfterCompletion = new HashSet<>();
+    private final Set<Integer> completedSteps = new HashSet<>();
+    private final Set<Integer> stepsAbandonedAfterLoss = new HashSet<>();
+
+    Truth(EventLoop loop, EngineDesign design) {
+        this.loop = loop;
+        this.design = design;
+    }
+
+    void noteGrant(Grant grant) {
+        List<Grant> grants = grantsByStep.computeIfAbsent(grant.step, _ -> new ArrayList<>());
+        grants.forEach(this::decideLoss);
+        grants.add(grant);
+        if (completedSteps.contains(grant.step)) {
+            grantsAfterCompletion.add(grant);
+        }
+    }
+
+    private boolean decideLoss(Grant grant) {
+        return losses.computeIfAbsent(
+                grant, _ -> !grant.owner.isAlive() || grant.lease.correctExpiryNs <= loop.getTimeNs());
+    }
+
+    /** The store took the step from its owner without a new claim. */
+    void noteRevocation(Grant grant) {
+        decideLoss(grant);
+    }
+
+    /** The owner saw its attempt or its commit fail, or was told to stop. */
+    void noteFailure(Grant grant) {
+        losses.putIfAbsent(grant, true);
+    }
+
+    /** The owner dropped the step although nothing had failed. */
+    void noteDrop(Grant grant) {
+        losses.putIfAbsent(grant, false);
+    }
+
+    void noteAttempt(Grant grant) {
+        witnessedGrants.add(grant);
+    }
+
+    void noteCompletion(int step) {
+        completedSteps.add(step);
+    }
+
+    void noteAbandonment(int step) {
+        List<Grant> grants = grantsByStep.getOrDefault(step, List.of());
+        if (!grants.isEmpty() && decideLoss(grants.getLast())) {
+            stepsAbandonedAfterLoss.add(step);
+        }
+    }
+
+    int countEffects(int step) {
+        return listWitnessedGrants(step).size();
+    }
+
+    /** Requires that the workflow of {@code step} has been reported complete. */
+    boolean isViolated(int step) {
+        List<Grant> grants = listWitnessedGrants(step);
+        if (grants.size() <= 1) {
+            return grants.isEmpty() && !stepsAbandonedAfterLoss.contains(step);
+        }
+        return !design.isEffectivelyOnce()
+                || grants.stream().anyMatch(grantsAfterCompletion::contains)
+                || !grants.subList(0, grants.size() - 1).stream().allMatch(losses::get);
+    }
+
+    private List<Grant> listWitnessedGrants(int step) {
+        return grantsByStep.getOrDefault(step, List.of()).stream()
+                .filter(witnessedGrants::contains)
+                .toList();
+    }
+}

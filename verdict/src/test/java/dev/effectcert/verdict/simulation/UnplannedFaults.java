@@ -1,0 +1,122 @@
+package dev.effectcert.verdict.simulation;
+
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Causes the failures that no plan contains. Some are too short to be recorded. */
+final class UnplannedFaults {
+    enum Kind {
+        SLOW_STORE,
+        SLOW_STORE_FOR_HOST,
+        SLOW_HEARTBEATS,
+        /** Transactions take effect at once, and their replies are late. */
+        SLOW_REPLIES_FOR_HOST,
+        SLOW_WITNESS,
+        HOST_STALL,
+        AGENT_STALL,
+        HOST_EXIT,
+        SERVICE_EXIT
+    }
+
+    private final Context context;
+    private final List<Host> hosts;
+    private final StoreServer server;
+    private final Gateway gateway;
+    private final Set<Kind> appliedKinds = EnumSet.noneOf(Kind.class);
+    private long endNs;
+
+    UnplannedFaults(Context context, List<Host> hosts, StoreServer server, Gateway gateway) {
+        this.context = context;
+        this.hosts = hosts;
+        this.server = server;
+        this.gateway = gateway;
+    }
+
+    /** Schedules up to two faults shortly after the start of a workflow. */
+    void scheduleFaults() {
+        RandomSource random = context.random();
+        for (int count = random.drawInteger(-2, 2); count > 0; count--) {
+            long delayNs = random.drawDelayNs(5, 5000);
+            long durationNs = random.drawBoolean(0.4)
+                    ? random.drawDelayNs(5, 1000)
+                    : random.drawNs(0, 2 * context.plan().getOverrunTime().toNanos());
+            endNs = Math.max(endNs, context.getTimeNs() + delayNs + durationNs);
+            context.loop().scheduleAction(delayNs, () -> applyFault(random.drawConstant(Kind.class), durationNs));
+        }
+    }
+
+    boolean isIdle() {
+        return context.getTimeNs() > endNs;
+    }
+
+    Set<Kind> getAppliedKinds() {
+        return appliedKinds;
+    }
+
+    private void applyFault(Kind kind, long durationNs) {
+        int index = context.random().drawInteger(0, hosts.size() - 1);
+        Host host = hosts.get(index);
+        boolean isAvailable = switch (kind) {
+            case HOST_STALL -> host.isReady();
+            case HOST_EXIT -> host.isReady() && !host.isReserved;
+            case SERVICE_EXIT -> server.isUp();
+            default -> true;
+        };
+        if (!isAvailable) {
+            return;
+        }
+        appliedKinds.add(kind);
+        switch (kind) {
+            case SLOW_STORE -> server.delayRequests(durationNs, _ -> true);
+            case SLOW_STORE_FOR_HOST -> server.delayRequests(durationNs, request -> request.getHost() == index);
+            case SLOW_HEARTBEATS ->
+                server.delayRequests(durationNs, request -> request.getShape().equals("heartbeat"));
+            case SLOW_REPLIES_FOR_HOST ->
+                server.delayRequests(durationNs, request -> request.getHost() == index && request.hasReply());
+            case SLOW_WITNESS -> gateway.delayAcks(durationNs);
+            case HOST_STALL -> holdQueue(host.getWorker().process.getPauses(), durationNs);
+            case AGENT_STALL -> stallAgent(Workload.getAgent(index), durationNs);
+            case HOST_EXIT -> {
+                host.isReserved = true;
+                host.watchExit(false, () -> host.startProcess(() -> host.isReserved = false));
+                host.getWorker().process.exitProcess();
+            }
+            case SERVICE_EXIT -> restartService(durationNs);
+        }
+    }
+
+    private void holdQueue(HoldQueue queue, long durationNs) {
+        queue.addHold();
+        context.loop().scheduleAction(durationNs, queue::removeHold);
+    }
+
+    /** Agent 1 reaches the services through agent 0, so its probes notice that agent's stalls too. */
+    private void stallAgent(int agent, long durationNs) {
+        holdQueue(context.agentStalls().get(agent), durationNs);
+        if (durationNs > context.getStallThresholdNs()) {
+            long startNs = context.getTimeNs();
+            for (int observer = agent; observer < Workload.GROUPS.size(); observer++) {
+                int recorder = observer;
+                context.loop()
+                        .scheduleAction(
+                                durationNs + context.random().drawDelayNs(0.01, 5),
+                                () -> context.log()
+                                        .recordEvent(recorder, new AgentStalled(context.getTimeNs() - startNs)));
+            }
+        }
+    }
+
+    private void restartService(long durationNs) {
+        server.crashServer();
+        long detectionNs = context.random().drawDelayNs(0.5, 50);
+        context.loop().scheduleAction(detectionNs, () -> context.log().recordEvent(0, new ServiceExited("store", 1)));
+        context.loop().scheduleAction(detectionNs + durationNs, () -> {
+            server.restartServer();
+            context.log().recordEvent(0, new ServiceReady("store"));
+        });
+    }
+}

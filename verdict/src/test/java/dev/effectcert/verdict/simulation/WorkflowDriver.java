@@ -1,0 +1,145 @@
+package dev.effectcert.verdict.simulation;
+
+import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.PlannedWorkflow;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+
+/** What an agent does for one workflow: it submits it, dispatches its first step and polls its status. */
+final class WorkflowDriver {
+    private static final long REQUEST_TIMEOUT_NS = 2000 * RandomSource.MILLISECOND_NS;
+
+    private final Context context;
+    private final List<Host> hosts;
+    private final PlannedWorkflow workflow;
+    private final IntSupplier dispatchNumbers;
+    private final long statusIntervalNs;
+    private final long dispatchIntervalNs;
+    private boolean isComplete;
+
+    WorkflowDriver(Context context, List<Host> hosts, PlannedWorkflow workflow, IntSupplier dispatchNumbers) {
+        this.context = context;
+        this.hosts = hosts;
+        this.workflow = workflow;
+        this.dispatchNumbers = dispatchNumbers;
+        statusIntervalNs = context.random().drawDelayNs(30, 2000);
+        dispatchIntervalNs = context.random().drawDelayNs(100, 1500);
+    }
+
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    void startWorkflow() {
+        submitWorkflow(() -> {
+            if (workflow.awaitsDispatch()) {
+                dispatchStep();
+            }
+            pollStatus();
+            if (workflow.purpose() == PlannedWorkflow.Purpose.LOAD
+                    && context.random().drawBoolean(0.2)) {
+                context.loop().scheduleAction(context.random().drawDelayNs(1, 4000), () -> submitWorkflow(() -> {}));
+            }
+        });
+    }
+
+    private void submitWorkflow(Runnable onSubmitted) {
+        context.log().recordEvent(workflow.group(), new WorkflowSubmitted(workflow.index(), workflow.host()));
+        callHost(
+                workflow.host(),
+                "submit",
+                table -> {
+                    table.submitWorkflow(workflow);
+                    return true;
+                },
+                _ -> onSubmitted.run());
+    }
+
+    /** Races up to three executors, again and again until one round after the completion. */
+    private void dispatchStep() {
+        for (int count = context.random().drawInteger(1, 3); count > 0; count--) {
+            int index = drawHost();
+            int dispatch = dispatchNumbers.getAsInt();
+            context.log().recordEvent(workflow.group(), new Dispatched(workflow.firstStep(), dispatch, index, -1));
+            if (hosts.get(index).acceptsRequests()) {
+                Worker worker = hosts.get(index).getWorker();
+                context.sendMessage(
+                        () -> worker.process.runAction(() -> worker.acceptDispatch(workflow.firstStep(), dispatch)));
+            }
+        }
+        if (!isComplete) {
+            context.loop().scheduleAction(dispatchIntervalNs, this::dispatchStep);
+        }
+    }
+
+    private void pollStatus() {
+        Consumer<Optional<List<Integer>>> onStatus = completion -> completion.ifPresentOrElse(
+                abandonedSteps -> {
+                    isComplete = true;
+                    context.log()
+                            .recordEvent(workflow.group(), new WorkflowCompleted(workflow.index(), abandonedSteps));
+                },
+                this::pollStatus);
+        context.loop()
+                .scheduleAction(
+                        statusIntervalNs,
+                        () -> callHost(drawHost(), "status", table -> table.readCompletion(workflow), onStatus));
+    }
+
+    /** Has a host run {@code transaction}, and tries other hosts until one has answered in time. */
+    private <T> void callHost(int index, String shape, Function<StepTable, T> transaction, Consumer<T> onResponse) {
+        Runnable retry = () -> context.loop()
+                .scheduleAction(
+                        context.random().drawDelayNs(20, 200),
+                        () -> callHost(drawHost(), shape, transaction, onResponse));
+        if (!hosts.get(index).acceptsRequests()) {
+            retry.run();
+            return;
+        }
+        Worker worker = hosts.get(index).getWorker();
+        var call = new HostCall(worker.process, shape.equals("status"));
+        context.loop().scheduleAction(REQUEST_TIMEOUT_NS, () -> call.finishCall(retry));
+        worker.process.addExitListener(() -> call.finishCall(retry));
+        worker.process.runAction(() -> worker.store.sendRequest(
+                shape,
+                () -> transaction.apply(worker.table),
+                result -> context.sendMessage(() -> call.finishCall(() -> onResponse.accept(result))),
+                () -> call.finishCall(retry)));
+    }
+
+    private int drawHost() {
+        return Workload.drawHost(context.random(), workflow.group());
+    }
+
+    private final class HostCall {
+        private final HostProcess process;
+        private final boolean isStatusRequest;
+        private final long startNs = context.getTimeNs();
+        private boolean isFinished;
+
+        HostCall(HostProcess process, boolean isStatusRequest) {
+            this.process = process;
+            this.isStatusRequest = isStatusRequest;
+        }
+
+        /** Runs {@code action} unless the call has already finished. */
+        void finishCall(Runnable action) {
+            if (isFinished) {
+                return;
+            }
+            isFinished = true;
+            long durationNs = context.getTimeNs() - startNs;
+            if (isStatusRequest
+                    && durationNs >= context.plan().getServiceDelayThreshold().toNanos()) {
+                context.recordHostEvent(process.sender, new StatusDelayed(process.sender, durationNs));
+            }
+            action.run();
+        }
+    }
+}
