@@ -14,6 +14,8 @@ import java.util.TreeSet;
 final class ManifestValidator {
     private static final int MAX_NAME_LENGTH = 200;
     private static final int MAX_SERVICES = 8;
+    // No profile bounds it, and sums of nanoseconds must fit in a long.
+    private static final Duration MAX_STEP_TIMEOUT = Duration.ofDays(3650);
 
     private final FieldChecks checks;
     private final Manifest manifest;
@@ -56,6 +58,9 @@ final class ManifestValidator {
                                 && timings.takeoverTimeout().compareTo(timings.stepTimeout()) <= 0),
                 "timings.stepTimeout",
                 "needs a timings.takeoverTimeout that is not longer, because its expiry is a takeover");
+        if (timings.stepTimeout() != null) {
+            checks.requireRange("timings.stepTimeout", timings.stepTimeout(), Duration.ofMillis(1), MAX_STEP_TIMEOUT);
+        }
         checks.require(
                 manifest.services().size() <= MAX_SERVICES,
                 "services",

@@ -77,6 +77,8 @@ class ManifestsTest {
             example         | " "                      | name: must have 1 to 200 characters
             takeoverTimeout | takeoverTimout           | timings.takeoverTimout: unknown key
             30s             | 30                       | timings.recoveryDeadline: expected a duration with a unit
+            2s,             | 2s, stepTimeout: 1ms,    | timings.stepTimeout: needs a timings.takeoverTimeout that is not longer
+            2s,             | 2s, stepTimeout: P999999999999D, | timings.stepTimeout: must be from 0.001s to 87600h
             30s             | 2s                       | timings.recoveryDeadline: must be longer
             [./db]          | ./db --port 1            | services[0].command: expected a list
             [./db]          | []                       | services[0].command: must name a program
