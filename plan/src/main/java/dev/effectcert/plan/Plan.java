@@ -93,12 +93,12 @@ public final class Plan {
      * @throws InvalidInputException if {@code scheduleJson} is malformed
      */
     public static Plan decodeSchedule(byte[] scheduleJson, Profile profile, Manifest manifest) {
+        ScheduleFile file = ScheduleFile.decodeJson(scheduleJson);
         try {
-            ScheduleFile file = Json.decode(scheduleJson, ScheduleFile.class);
             return new Plan(
                     profile, manifest, file.settings(), file.toSchedule(), _ -> Sha256.digestBytes(scheduleJson));
         } catch (RuntimeException e) {
-            throw new InvalidInputException("the stored schedule is malformed: " + e.getMessage(), e);
+            throw new InvalidInputException(ScheduleFile.ERROR_PREFIX + e.getMessage(), e);
         }
     }
 

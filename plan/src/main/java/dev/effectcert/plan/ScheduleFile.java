@@ -1,5 +1,15 @@
 package dev.effectcert.plan;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.MutableConfigOverride;
+import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.protocol.Json;
+import java.io.IOException;
 import java.util.List;
 
 /** The content of a bundle's {@code schedule.json}. Stored files must stay readable, so a new field needs a default. */
@@ -12,6 +22,31 @@ record ScheduleFile(
         List<List<Scenario>> spareRounds,
         List<Fault> faults,
         WorkflowColumns workflows) {
+
+    static final String ERROR_PREFIX = "schedule.json is malformed: ";
+
+    // The overrides are the types of the only nullable fields.
+    private static final ObjectMapper MAPPER = Json.configureMapping(JsonMapper.builder())
+            .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+            .withConfigOverride(Fault.class, ScheduleFile::allowNull)
+            .withConfigOverride(Partition.class, ScheduleFile::allowNull)
+            .build();
+
+    private static void allowNull(MutableConfigOverride override) {
+        override.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.SET));
+    }
+
+    /** Throws an {@link InvalidInputException} that names the field, if one is missing, null or of another type. */
+    static ScheduleFile decodeJson(byte[] json) {
+        try {
+            return MAPPER.readValue(json, ScheduleFile.class);
+        } catch (JsonMappingException e) {
+            String problem = e instanceof InvalidNullException ? "is missing or null" : e.getOriginalMessage();
+            throw new InvalidInputException(ERROR_PREFIX + Json.formatPath(e) + ": " + problem, e);
+        } catch (IOException e) {
+            throw new InvalidInputException(ERROR_PREFIX + e.getMessage(), e);
+        }
+    }
 
     static ScheduleFile fromSchedule(PlanSettings settings, Schedule schedule) {
         return new ScheduleFile(

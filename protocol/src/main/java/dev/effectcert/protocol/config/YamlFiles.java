@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import org.yaml.snakeyaml.error.YAMLException;
 
 /** Reads YAML configuration into records. Every error is an {@link InvalidInputException} that names its source. */
@@ -85,17 +84,10 @@ public final class YamlFiles {
         try {
             return MAPPER.treeToValue(normalized, type);
         } catch (JsonMappingException e) {
-            throw new InvalidInputException(source + ": " + formatPath(e) + ": " + describeProblem(e), e);
+            throw new InvalidInputException(source + ": " + Json.formatPath(e) + ": " + describeProblem(e), e);
         } catch (JsonProcessingException e) {
             throw new InvalidInputException(source + ": " + e.getOriginalMessage(), e);
         }
-    }
-
-    private static String formatPath(JsonMappingException exception) {
-        return exception.getPath().stream()
-                .map(part -> part.getFieldName() == null ? "[" + part.getIndex() + "]" : "." + part.getFieldName())
-                .collect(Collectors.joining())
-                .replaceFirst("^\\.", "");
     }
 
     private static String describeProblem(JsonMappingException exception) {
