@@ -39,12 +39,18 @@
       <tr><td>Of those, avoidable</td><td class="number">${Formats.formatCount(coverage.avoidableRepeatCount())}</td></tr>
     </table>
   </div>
+  !{long waivedCount = coverage.scenarios().stream().filter(Coverage.ScenarioCounts::isWaived).count();}
   <details>
-    <summary>Scenarios staged: ${coverage.scenarios().stream().filter(counts -> counts.staged() > 0).count()} of ${coverage.scenarios().size()}</summary>
+    <summary>Scenarios staged: ${coverage.scenarios().stream().filter(counts -> counts.staged() > 0).count()} of ${coverage.scenarios().size()}@if(waivedCount > 0); inapplicable: ${waivedCount}@endif</summary>
     <table>
-      <tr><th>Scenario</th><th class="number">Attempted</th><th class="number">Staged</th></tr>
+      <tr><th>Scenario</th><th class="number">Attempted</th><th class="number">Staged</th><th>Note</th></tr>
       @for(Coverage.ScenarioCounts counts : coverage.scenarios())
-        <tr><td>${counts.name()}</td><td class="number">${counts.attempted()}</td><td class="number">${counts.staged()}</td></tr>
+        <tr>
+          <td>${counts.name()}</td>
+          <td class="number">${counts.attempted()}</td>
+          <td class="number">${counts.staged()}</td>
+          <td>@if(counts.isWaived())Inapplicable: its fault had nothing to act on, so a pass does not need it@elseif(counts.staged() == 0)Not staged@endif</td>
+        </tr>
       @endfor
     </table>
   </details>

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.verdict.Coverage.ScenarioCounts;
 import dev.effectcert.verdict.Verdict;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -59,6 +61,24 @@ class RunOutputTest {
                         "effectcert explain out 0",
                         "effectcert run --engine 'team'\\''s build/engine.yaml' --profile quick --seed 1")
                 .doesNotContain("<script", "<img");
+    }
+
+    @Test
+    void shouldLabelOnlyAScenarioThatWasInapplicableTwiceAndNeverStaged() throws IOException {
+        ObjectNode verdict = Json.MAPPER.valueToTree(SampleRun.writeEvidence(directory, 1, 0));
+        verdict.withObject("coverage")
+                .putPOJO(
+                        "scenarios",
+                        List.of(
+                                new ScenarioCounts("twice", 3, 0, 2),
+                                new ScenarioCounts("once", 3, 0, 1),
+                                new ScenarioCounts("staged", 3, 1, 2)));
+
+        RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);
+
+        assertThat(Files.readString(directory.resolve("report.html")).replaceAll("(<[^>]*>|\\s)+", " "))
+                .contains("Scenarios staged: 1 of 3; inapplicable: 1", "twice 3 0 Inapplicable:", "once 3 0 Not staged")
+                .containsOnlyOnce("Inapplicable:");
     }
 
     @Test

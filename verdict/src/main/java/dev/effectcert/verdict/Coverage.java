@@ -32,8 +32,17 @@ public record Coverage(
      *
      * @param attempted those that ran, spares included
      * @param staged those that forced their interleaving
+     * @param inapplicable those whose fault had nothing to act on
      */
-    public record ScenarioCounts(String name, int attempted, int staged) {}
+    public record ScenarioCounts(String name, int attempted, int staged, int inapplicable) {
+        /** One fault may meet no traffic by chance. */
+        private static final int MIN_INAPPLICABLE_RUNS = 2;
+
+        /** Returns whether the scenario was never staged, and a pass does not need it to be. */
+        public boolean isWaived() {
+            return staged == 0 && inapplicable >= MIN_INAPPLICABLE_RUNS;
+        }
+    }
 
     /**
      * The planned faults of one kind, without those of unused spares.

@@ -96,7 +96,7 @@ class ScenarioConditionsTest {
                         .judgeRun()
                         .coverage()
                         .scenarios())
-                .contains(new Coverage.ScenarioCounts("stop/after-claim", 1, 0));
+                .contains(new Coverage.ScenarioCounts("stop/after-claim", 1, 0, 0));
     }
 
     @ParameterizedTest

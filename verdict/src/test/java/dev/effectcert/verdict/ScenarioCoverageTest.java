@@ -51,7 +51,7 @@ class ScenarioCoverageTest {
 
         assertThat(history.judgeRun().coverage().scenarios())
                 .containsExactlyElementsOf(listNames().stream()
-                        .map(name -> new Coverage.ScenarioCounts(name, 1, 0))
+                        .map(name -> new Coverage.ScenarioCounts(name, 1, 0, 0))
                         .toList());
     }
 
@@ -72,7 +72,7 @@ class ScenarioCoverageTest {
         List<ScenarioEditor> editors = listEditors(name);
         editors.forEach(editor -> editor.unconfirmFault(0));
         assertThat(history.judgeRun().outcome()).isEqualTo(Outcome.PASS);
-        assertThat(history.judgeRun().coverage().scenarios()).contains(new Coverage.ScenarioCounts(name, 2, 0));
+        assertThat(history.judgeRun().coverage().scenarios()).contains(new Coverage.ScenarioCounts(name, 2, 0, 2));
 
         editors.getFirst().moveEvent(FaultSkipped.class, 0, -300).assertNotStaged("had no traffic");
     }
@@ -122,8 +122,8 @@ class ScenarioCoverageTest {
                 });
         assertThat(verdict.coverage().scenarios())
                 .contains(
-                        new Coverage.ScenarioCounts("pause/after-ack", 2, 0),
-                        new Coverage.ScenarioCounts("branch-crash/2", 2, 2));
+                        new Coverage.ScenarioCounts("pause/after-ack", 2, 0, 0),
+                        new Coverage.ScenarioCounts("branch-crash/2", 2, 2, 0));
     }
 
     @Test

@@ -86,7 +86,7 @@ record ScenarioEditor(History history, Scenario scenario) {
 
     void assertStaged() {
         assertThat(history.judgeRun().coverage().scenarios())
-                .contains(new Coverage.ScenarioCounts(scenario.name(), 1, 1));
+                .contains(new Coverage.ScenarioCounts(scenario.name(), 1, 1, 0));
     }
 
     void assertNotStaged(String cause) {

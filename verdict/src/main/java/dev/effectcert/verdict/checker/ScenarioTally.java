@@ -31,9 +31,6 @@ import java.util.stream.Collectors;
 
 /** The results of a run's scenarios by name, derived from their records. The judging thread owns it. */
 final class ScenarioTally {
-    /** One fault may meet no traffic by chance. */
-    private static final int MIN_INAPPLICABLE_RUNS = 2;
-
     private record ScenarioRun(RecordId end, ScenarioEvaluation evaluation) {}
 
     private final RunHistory history;
@@ -69,8 +66,8 @@ final class ScenarioTally {
     /** The absence of a repeat says nothing about an interleaving that never occurred. */
     void requireStagedScenarios(Consumer<Finding> findings) {
         evaluateScenarios().forEach((name, runs) -> {
-            if (countResults(runs, ScenarioResult.STAGED) == 0
-                    && countResults(runs, ScenarioResult.INAPPLICABLE) < MIN_INAPPLICABLE_RUNS) {
+            Coverage.ScenarioCounts counts = countRuns(name, runs);
+            if (counts.staged() == 0 && !counts.isWaived()) {
                 findings.accept(new Finding(
                         Reason.SCENARIO_NOT_STAGED,
                         null,
@@ -95,9 +92,16 @@ final class ScenarioTally {
 
     List<Coverage.ScenarioCounts> countScenarios() {
         return evaluateScenarios().entrySet().stream()
-                .map(entry -> new Coverage.ScenarioCounts(
-                        entry.getKey(), entry.getValue().size(), countResults(entry.getValue(), ScenarioResult.STAGED)))
+                .map(entry -> countRuns(entry.getKey(), entry.getValue()))
                 .toList();
+    }
+
+    private static Coverage.ScenarioCounts countRuns(String name, List<ScenarioRun> runs) {
+        return new Coverage.ScenarioCounts(
+                name,
+                runs.size(),
+                countResults(runs, ScenarioResult.STAGED),
+                countResults(runs, ScenarioResult.INAPPLICABLE));
     }
 
     private Map<String, List<ScenarioRun>> evaluateScenarios() {
