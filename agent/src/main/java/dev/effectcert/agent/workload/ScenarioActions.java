@@ -145,13 +145,16 @@ final class ScenarioActions {
         applyHold(hold, () -> false);
     }
 
-    /** Waits until {@code hold} is over. A contended hold also ends once {@code stopCondition} is true. */
+    /** Waits until {@code hold} is over, or {@code stopCondition} is true. */
     void applyHold(ScenarioHold hold, BooleanSupplier stopCondition) {
         Deadline end = Deadline.fromTimeout(hold.duration());
         if (hold.isContended()) {
             repeatDispatch(scenario.rival(), DISPATCHES_PER_TAKEOVER_TIMEOUT, hold.duration(), stopCondition);
         } else {
-            awaitCompletion(hold.duration());
+            boolean isComplete;
+            do {
+                isComplete = awaitCompletion(end.limitTimeout(STATUS_INTERVAL));
+            } while (!isComplete && !end.hasPassed() && !stopCondition.getAsBoolean());
         }
         if (!hold.endsAtCompletion()) {
             Waits.sleepFor(end.getRemainingTime());

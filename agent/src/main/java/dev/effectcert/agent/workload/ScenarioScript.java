@@ -116,17 +116,25 @@ final class ScenarioScript {
         };
         anchor.flatMap(breakpoint -> components.faults().injectFault(fault, breakpoint))
                 .ifPresent(active -> {
-                    holdFault(fault, active, releaseOwner);
+                    holdFault(fault, active, anchor.orElseThrow(), releaseOwner);
                     active.healFault();
                 });
         releaseOwner.run();
         return anchor;
     }
 
-    private void holdFault(Fault fault, ActiveFault active, Runnable releaseOwner) {
+    private void holdFault(Fault fault, ActiveFault active, Breakpoint anchor, Runnable releaseOwner) {
         ScenarioHold hold = ScenarioHold.createForFault(plan, fault);
         switch (fault.kind()) {
-            case WITHHELD_ACK -> actions.applyHold(hold);
+            case WITHHELD_ACK -> {
+                actions.applyHold(hold);
+                // If ackTimeout is understated, closing the connection now would bypass the engine's timeout path.
+                if (anchor.isSenderWaiting()) {
+                    actions.applyHold(
+                            new ScenarioHold(timings.recoveryDeadline(), hold.isContended(), true),
+                            () -> !anchor.isSenderWaiting());
+                }
+            }
             case STOP -> {
                 // A stop is confirmed by the exit of its target.
                 actions.applyHold(
