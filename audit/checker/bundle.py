@@ -17,6 +17,8 @@ class Bundle:
     alterations: list[str] = field(default_factory=list)
     # Reasons why the evidence of an intact bundle is incomplete.
     defects: list[str] = field(default_factory=list)
+    # Computed from the bytes of schedule.json.
+    schedule_digest: str = ""
 
     def find_records(self, type_name: str) -> list[EvidenceRecord]:
         return [record for record in self.records.values() if record.type_name == type_name]
@@ -35,7 +37,7 @@ def compute_digest(content: bytes) -> str:
 
 
 def read_bundle(evidence_directory: Path) -> Bundle:
-    bundle = Bundle()
+    bundle = Bundle(schedule_digest=compute_digest((evidence_directory / "schedule.json").read_bytes()))
     run_content = (evidence_directory / "run.json").read_bytes()
     run = json.loads(run_content)
     index = json.loads((evidence_directory / "seals.json").read_bytes())
@@ -43,7 +45,7 @@ def read_bundle(evidence_directory: Path) -> Bundle:
         raise ValueError(f"{evidence_directory}: unsupported formatVersion {index['formatVersion']}")
     if index["runDigest"] != compute_digest(run_content):
         bundle.alterations.append("run.json does not match runDigest")
-    if index["scheduleDigest"] != compute_digest((evidence_directory / "schedule.json").read_bytes()):
+    if index["scheduleDigest"] != bundle.schedule_digest:
         bundle.alterations.append("schedule.json does not match scheduleDigest")
     for agent, lane, shard in itertools.product(*(range(run[f"{key}Count"]) for key in ("agent", "lane", "shard"))):
         name = f"agent{agent}-lane{lane}-shard{shard}"

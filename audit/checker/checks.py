@@ -42,6 +42,8 @@ RUN_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
     scenarios.check_staged_faults_landed,
     scenarios.check_scenario_counts,
     integrity.check_bundle_format,
+    integrity.check_stored_schedule,
+    integrity.check_rules_version,
     integrity.check_certificate,
     liveness.check_runner_blocked_is_rerun,
     cancellation.check_cancelled_run_aborted,

@@ -7,9 +7,21 @@ from collections.abc import Iterator
 from audit.checker.bundle import compute_digest
 from audit.checker.history import History, Run
 
+RULES_VERSION = 2
+
 
 def check_bundle_format(_history: History, run: Run) -> Iterator[str]:
     yield from run.bundle.alterations
+
+
+def check_stored_schedule(_history: History, run: Run) -> Iterator[str]:
+    if run.bundle.schedule_digest != run.verdict["scheduleDigest"]:
+        yield f"schedule.json has the digest {run.bundle.schedule_digest}, not {run.verdict['scheduleDigest']}"
+
+
+def check_rules_version(_history: History, run: Run) -> Iterator[str]:
+    if run.verdict.get("rulesVersion") != RULES_VERSION:
+        yield f"the verdict has rulesVersion {run.verdict.get('rulesVersion')}, expected {RULES_VERSION}"
 
 
 def check_certificate(history: History, run: Run) -> Iterator[str]:
@@ -23,8 +35,8 @@ def check_certificate(history: History, run: Run) -> Iterator[str]:
     for name, digest in (certificate["fileDigests"] | {"evidence/seals.json": certificate["evidenceDigest"]}).items():
         if compute_digest((run.output_directory / name).read_bytes()) != digest:
             yield f"{name} does not match its digest in the certificate"
-    for key in ("outcome", "evidenceDigest"):
-        if certificate[key] != run.verdict[key]:
-            yield f"{key} is {certificate[key]} in the certificate and {run.verdict[key]} in the verdict"
+    for key in ("outcome", "evidenceDigest", "rulesVersion"):
+        if certificate.get(key) != run.verdict.get(key):
+            yield f"{key} is {certificate.get(key)} in the certificate and {run.verdict.get(key)} in the verdict"
     if certificate["certifying"] or run.verdict["certifying"]:
         yield "the run is marked as certifying, although its profile is weaker than certification"

@@ -78,9 +78,10 @@ def add_event(run, type_name, event, agent=0, time_s=0):
 def add_scenario_result(run, scenario, result):
     add_event(run, "ScenarioEnded", {"scenario": scenario["id"], "result": result})
     rows = {row["name"]: row for row in run.verdict["coverage"]["scenarios"]}
-    row = rows.setdefault(scenario["name"], {"name": scenario["name"], "attempted": 0, "staged": 0})
+    row = rows.setdefault(scenario["name"], {"name": scenario["name"], "attempted": 0, "staged": 0, "inapplicable": 0})
     row["attempted"] += 1
     row["staged"] += result == "staged"
+    row["inapplicable"] += result == "inapplicable"
     run.verdict["coverage"]["scenarios"] = list(rows.values())
 
 
@@ -117,6 +118,7 @@ def build_history(directory):
 
 def build_run(directory, variant, outcome, step_count, race_count):
     verdict = {
+        "rulesVersion": 2,
         "outcome": outcome,
         "summary": outcome,
         "certifying": False,
@@ -127,7 +129,9 @@ def build_run(directory, variant, outcome, step_count, race_count):
         "counts": {"attempts": 0, "effects": 0},
         "coverage": {"provenRacesByWidth": {"2": race_count}, "explainedRepeatCount": 0, "scenarios": []},
     }
-    bundle = Bundle({SEAL_ID: EvidenceRecord(*SEAL_ID, QUIET_WINDOW_S * 10**9, "Sealed", {})})
+    bundle = Bundle(
+        {SEAL_ID: EvidenceRecord(*SEAL_ID, QUIET_WINDOW_S * 10**9, "Sealed", {})}, schedule_digest="schedule-1"
+    )
     submission = Submission(variant, Workload(variant, step_count=STEP_COUNT), 1)
     run = Run(outcome, submission, ["a0"], 1, None, 0.0, SEALED_TIME, SEALED_TIME, directory / outcome, verdict, bundle)
     for step in range(race_count):

@@ -2,7 +2,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from audit.checker.bundle import read_bundle
+from audit.checker.bundle import compute_digest, read_bundle
 from audit.checker.crc32c import compute_crc32c
 from audit.checker.stream_reader import Attempt, RecordDecoder
 from audit.tests.fixtures import encode_event, write_bundle
@@ -40,6 +40,11 @@ class BundleTest(unittest.TestCase):
     def test_reports_changed_byte(self):
         self.stream_path.write_bytes(self.stream_path.read_bytes().replace(b"Sealed", b"Healed"))
         self.assert_alteration("checksum")
+
+    def test_reports_changed_schedule(self):
+        (self.directory / "schedule.json").write_bytes(b"[]")
+        self.assert_alteration("schedule.json does not match")
+        self.assertEqual(compute_digest(b"[]"), read_bundle(self.directory).schedule_digest)
 
     def test_reports_removed_first_batch(self):
         self.stream_path.write_bytes(self.stream_path.read_bytes()[65 + len(FIRST) :])

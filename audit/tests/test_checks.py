@@ -104,6 +104,13 @@ class ChecksTest(unittest.TestCase):
             add_scenario_result(self.passed, scenarios[-1], result)
         return fault
 
+    def add_inapplicable_scenario(self, fault_kind="partition", is_started=True, skip_reason="not-confirmed"):
+        fault = self.add_fault_scenario(fault_kind, "inapplicable")
+        if is_started:
+            add_event(self.passed, "FaultStarted", {"fault": fault["id"]})
+        add_event(self.passed, "FaultSkipped", {"fault": fault["id"], "reason": skip_reason})
+        return fault
+
     def test_accepts_clean_history(self):
         self.assert_violations()
 
@@ -187,7 +194,7 @@ class ChecksTest(unittest.TestCase):
 
     def test_reports_two_schedules_of_one_seed(self):
         self.history.planned_scenarios["schedule-2"] = self.history.get_planned_scenarios(self.passed)
-        self.passed.verdict["scheduleDigest"] = "schedule-2"
+        self.passed.verdict["scheduleDigest"] = self.passed.bundle.schedule_digest = "schedule-2"
         self.assert_violations("check_seed_fixes_schedule")
 
     def test_reports_one_schedule_of_two_seeds(self):
@@ -253,9 +260,54 @@ class ChecksTest(unittest.TestCase):
         self.add_fault_scenario("crash", "staged")
         self.assert_violations("check_staged_faults_landed")
 
-    def test_accepts_staged_scenario_with_unconfirmed_lost_reply(self):
+    def test_reports_staged_scenario_with_unconfirmed_lost_reply(self):
         self.add_fault_scenario("lost-reply", "staged")
+        self.assert_violations("check_staged_faults_landed")
+
+    def test_requires_successor_crash_unless_at_most_once(self):
+        add_event(self.passed, "FaultLanded", {"fault": self.add_fault_scenario("crash", "staged")["id"]})
+        self.history.get_planned_scenarios(self.passed)[-1]["successorFault"] = {"id": 200, "kind": "crash"}
+        self.assert_violations("check_staged_faults_landed")
+        change_workload(self.passed, guarantee=Guarantee.AT_MOST_ONCE)
         self.assert_violations()
+
+    def test_accepts_pass_only_after_second_inapplicable_run(self):
+        self.add_inapplicable_scenario()
+        self.assert_violations("check_pass_needs_every_scenario")
+        self.add_inapplicable_scenario()
+        self.assert_violations()
+
+    def test_reports_pass_with_inapplicable_fault_that_landed(self):
+        self.add_inapplicable_scenario()
+        add_event(self.passed, "FaultLanded", {"fault": self.add_inapplicable_scenario()["id"]})
+        self.assert_violations("check_pass_needs_every_scenario")
+
+    def test_reports_pass_with_inapplicable_fault_that_never_started(self):
+        self.add_inapplicable_scenario()
+        self.add_inapplicable_scenario(is_started=False)
+        self.assert_violations("check_pass_needs_every_scenario")
+
+    def test_reports_pass_with_inapplicable_fault_without_target(self):
+        self.add_inapplicable_scenario()
+        self.add_inapplicable_scenario(skip_reason="target-unavailable")
+        self.assert_violations("check_pass_needs_every_scenario")
+
+    def test_reports_pass_with_inapplicable_crash(self):
+        self.add_inapplicable_scenario("crash")
+        self.add_inapplicable_scenario("crash")
+        self.assert_violations("check_pass_needs_every_scenario")
+
+    def test_reports_overstated_inapplicable_count(self):
+        self.passed.verdict["coverage"]["scenarios"][0]["inapplicable"] += 1
+        self.assert_violations("check_scenario_counts")
+
+    def test_reports_stored_schedule_with_another_digest(self):
+        self.passed.bundle.schedule_digest = "schedule-2"
+        self.assert_violations("check_stored_schedule")
+
+    def test_reports_verdict_without_rules_version(self):
+        del self.passed.verdict["rulesVersion"]
+        self.assert_violations("check_rules_version", "check_certificate")
 
     def test_reports_overstated_scenario_count(self):
         self.passed.verdict["coverage"]["scenarios"][0]["staged"] += 1
