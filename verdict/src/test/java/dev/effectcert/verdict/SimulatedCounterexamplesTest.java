@@ -5,6 +5,7 @@ import static dev.effectcert.plan.Fault.Kind.LOST_REPLY;
 import static dev.effectcert.plan.Fault.Kind.PAUSE;
 import static dev.effectcert.plan.Fault.Kind.STOP;
 import static dev.effectcert.plan.Partition.Target.SERVICES;
+import static dev.effectcert.plan.Partition.Target.WITNESS;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.C;
@@ -23,6 +24,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -170,6 +172,34 @@ class SimulatedCounterexamplesTest {
                 .sendEffect(B, "second", 2100)
                 .completeWorkflow(2200)
                 .sendEffect(RESTARTED_A, "first", 6000)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldNotAssumeASlowOutboxForAStoppedHostThatSentTheStep() {
+        scriptStep()
+                .sendNeighbor(-1, A, 0)
+                .injectFault(STOP, A, 5, 300)
+                .sendEffect(A, "first", 10)
+                .addEvent(100, new HostExited(A, 0, true))
+                .addEvent(300, new HostReady(RESTARTED_A))
+                .completeWorkflow(500)
+                .sendEffect(RESTARTED_A, "second", 2100)
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2900, AVOIDABLE_REPEAT", "3100, UNJUSTIFIED_REPEAT"})
+    void shouldExplainAnAttemptThatAPartitionAndThenAStallHeld(long stallStartMs, Reason expected) {
+        scriptScenario()
+                .partitionHost(A, WITNESS, 5, 3000)
+                .holdAtGate(A, "first", 10, 10)
+                .holdAtGate(A, "second", 1100, 1100)
+                .addEvent(
+                        7000,
+                        new AgentStalled(Duration.ofMillis(7000 - stallStartMs).toNanos()))
+                .sendEffect(A, "first", 7000)
+                .sendEffect(A, "second", 7000)
                 .assertRepeat(expected);
     }
 

@@ -62,10 +62,17 @@ final class FailedAttemptRule implements LossRule {
     private static Optional<Loss> findUnseenTimeout(Handover handover) {
         Ownership owner = handover.owner();
         long ackNs = handover.timeouts().ackNs();
-        List<Disturbance> causes = owner.streamDisturbances(Kind.PAUSE, Kind.WITNESS_PARTITION, Kind.STALL)
-                .filter(cause -> owner.attemptTimesNs().isEmpty()
-                        || owner.attemptTimesNs().stream()
-                                .anyMatch(cause.period().addMargin(ackNs)::containsTime))
+        List<Disturbance> holds = owner.streamDisturbances(Kind.PAUSE, Kind.WITNESS_PARTITION, Kind.STALL)
+                .toList();
+        // An attempt is recorded only after the last of several overlapping holds.
+        List<TimeRange> nearAttempts = TimeRange.mergeRanges(
+                        holds.stream().map(Disturbance::period).toList())
+                .stream()
+                .filter(period -> owner.attemptTimesNs().isEmpty()
+                        || owner.attemptTimesNs().stream().anyMatch(period.addMargin(ackNs)::containsTime))
+                .toList();
+        List<Disturbance> causes = holds.stream()
+                .filter(hold -> nearAttempts.stream().anyMatch(hold.period()::overlapsRange))
                 .toList();
         return new Interruptions(causes, ackNs, handover.certainty())
                 .findExpiry(handover.claimNs() + ackNs)

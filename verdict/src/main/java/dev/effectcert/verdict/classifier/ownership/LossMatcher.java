@@ -118,7 +118,7 @@ final class LossMatcher {
     private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
         long claimNs = adjustClaimNs(owner, earliestClaimNs);
         return owner.earliestClaimNs() <= owner.completionNs()
-                && owner.measureLatenessNs() <= getLatenessLimitNs(owner, later.isEmpty())
+                && owner.measureLatenessNs() <= getLatenessLimitNs(owner, later)
                 && (later.isEmpty() || extendOrder(new Predecessor(owner, claimNs), later));
     }
 
@@ -126,11 +126,13 @@ final class LossMatcher {
      * Nothing may claim a step of a complete workflow. An execution that shows later was claimed earlier only if it was
      * slow, which is more credible of one that had been lost, and expected of one that waited in an outbox.
      */
-    private long getLatenessLimitNs(Ownership owner, boolean isLast) {
+    private long getLatenessLimitNs(Ownership owner, List<List<Ownership>> later) {
+        boolean isLast = later.isEmpty();
         if (certainty == Certainty.PROVEN) {
-            return !isLast && owner.isFromOutbox() && !predecessors.contains(owner.executor())
-                    ? timeouts.recoveryNs()
-                    : timeouts.stallNs();
+            boolean hasOtherExecution = predecessors.contains(owner.executor())
+                    || later.stream()
+                            .anyMatch(other -> other.getFirst().executor().equals(owner.executor()));
+            return !isLast && owner.isFromOutbox() && !hasOtherExecution ? timeouts.recoveryNs() : timeouts.stallNs();
         }
         return isLast ? timeouts.recoveryNs() : TimeRange.INFINITY_NS;
     }
