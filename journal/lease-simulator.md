@@ -1,0 +1,93 @@
+# A simulator as the judge's oracle
+
+## Problem
+
+The judge's tests were histories that the judge's author thought of, and real runs give a few repeats a minute with no
+known truth. The classifier that asked whether any fault overlaps a window passed all of its tests, and still passed
+broken engines and failed a correct one.
+
+## Design
+
+`verdict/src/test/.../simulation` runs a lease engine and the harness as discrete events: a store, five hosts on two agents
+with drifting clocks, the proxy, the gateway, health checks, and planned and unplanned faults. It was written from the rule
+and the docs before the classifier was read. Half of the seeds draw a correct engine, and the rest one of 19 mutants.
+All labels are the simulator's own.
+
+```sh
+scripts/mvn --projects verdict --also-make test -Dtest=LeaseSimulationTest -Dsurefire.failIfNoSpecifiedTests=false \
+  -Dsimulation.count=100000 -Dsimulation.firstSeed=1    # -Dsimulation.print=SEED prints one history
+```
+
+| Option | Why not, or why |
+|---|---|
+| Label a history by its mutant | Half of the mutants' histories have no violation, and those must not fail either |
+| Match repeats to true fault times | That is a second classifier, with the same guesses about what "could have" ended a lease |
+| **Ask the store.** When a step is granted, was each earlier owner dead, failed, or past the lease that correct code would have kept? | Chosen. It reads no record and knows no mutant. It also counts a defect that coincides with a fault, which the rule's "could have" excuses, so only visible violations must be caught |
+
+A violation is **visible** if one of five sufficient conditions holds in the records (`VisibleViolations`). Each counts any
+confirmed incident near the step as a loss. The simulator checks itself: a correct engine with a violation, or a visible
+violation that is not a true one, fails the test. Steps are compared one by one, so a right finding cannot hide a wrong one.
+
+## Results
+
+| Judge | Seeds | Correct engines failed | Histories with a wrong verdict | Visible violations that fail |
+|---|---|---|---|---|
+| Fault overlaps a window | 20,000 | 16 | 242 | 70% |
+| Ownership model, as first written | 20,000 | 4 | 36 | 99% |
+| With the changes below | 100,000 | 0 | 0 | 96% |
+
+The share that fails fell because several changes turn a fail on doubt into `blocked`. Seeds 1 to 100,000 take 18
+processor-minutes, much of it in the judge's fixed costs.
+
+| Histories | Count | fail | blocked | pass |
+|---|---|---|---|---|
+| Correct engine | 52,709 | 0 | 13 (0.02%) | 52,696 |
+| Of those, with a repeat | 20,045 | 0 | 11 (0.05%) | 20,034 |
+| Of those, with an abandonment | 1,550 | 0 | 2 (0.13%) | 1,548 |
+| Mutant without a violation | 27,899 | 0 | 7 | 27,892 |
+| Visible violation, 60% of all | 11,671 | 11,184 | 487 | 0 |
+| Other violation | 7,721 | 3,246 | 1,209 | 3,266 |
+
+## Counterexamples
+
+Each has a minimal form in `SimulatedCounterexamplesTest`. Seeds are those at the time; the generator has changed since.
+
+| Seed | History | Got | Change |
+|---|---|---|---|
+| 4948 | A paused owner's open long poll claims its own expired step, and loses it again | fail | A pause defers no claim while a long poll is open |
+| 3290 | A long poll claims a step during a pause, under a host lease that is about to expire | fail | The same |
+| 88 | A workflow's lease is partly used when the next step begins, so the takeover comes early | fail | If the owner sent the previous step, up to half of the lease may be used |
+| 23878 | A commit passes a partition of replies, and claims the next step | fail | Such a claim is possible, though not proven |
+| 6595 | The store grants a claim before its readiness is recorded | fail | Possible within one stall threshold |
+| 9254 | The only gate entry of an abandoned step came after the abandonment | fail | That entrant need not be the claimant |
+| 93850 | A partition and then a stall hold one attempt | fail | Overlapping holds count as one |
+| by reading | The store grants a step to a long poll, and delays the reply past the lease | fail | Possible, never proven |
+| 6957 | A lost reply also discards the replies of the settle time after the first | blocked | The fault lasts that long |
+| 18468 | A stopping host releases a step whose delivery its next incarnation sends | blocked | Only the draining process's own attempts count against its stop |
+| 1178 | An exit 800 ms after the completion, backdated by a stall threshold, explains a rerun | pass | Only a tenth of the backdating is proven |
+| 17413 | A stop and its exit explain two repeats | pass | One proven loss |
+| 2582 | A crash and the connection that it closed explain two repeats | pass | One loss |
+| 545 | A workflow is reopened after an outage, and the rerun is ordered first, as a displaced owner | pass | A displaced owner must show within a stall threshold of undisturbed time after the completion |
+| 14899, 84818 | A restarted host's late rerun is taken for its predecessor's outbox | pass | A slow outbox is assumed only if that predecessor sent the previous step, and not this one |
+| 27523 | Another execution's gate hold excuses a late start | pass | It does not |
+| 15299 | A join's step timeout runs from its first dependency | pass | From its last |
+| by reading | A draining host closes its server, and the failed health checks explain its lost lease | pass | Possible, not proven |
+
+The simulator was wrong three times:
+
+- It decided an owner's loss at the next claim, so a step that a resubmission had reset counted as expired (12438). It now
+  decides when the store revokes the grant, which finds more violations.
+- The premature takeover under a host lease never renewed the lease, and ran one step 1,400 times.
+- It called every late execution of an undisturbed host visible. If the host's earlier incarnation sent the previous step and
+  exited, a correct engine with a slow outbox leaves the same records, and must pass (2005, 35863). This is the only
+  exemption that was added after seeing the judge's answers. Twice the rules were made stricter, which found 545 and 2582.
+
+## What remains
+
+- Violations that are not visible often pass, because a confirmed fault hit the same owner. Only an experiment with one fault
+  on an idle deployment separates those.
+- An ungated, polled step has no record of its claim, so the judge assumes the earliest. With `stepTimeout`, a step that
+  stayed queued for that long can be claimed twice and pass.
+- A host lease that is declared at its full length, although a claim does not renew it, contradicts `takeoverTimeout`, and its
+  early takeover after a pause or partition fails. The simulated manifests subtract the heartbeat interval.
+- Not simulated: peer links, a shared outbox under `effectively-once`, connection pools, lockstep races and lost evidence.
