@@ -22,6 +22,7 @@ Results of `quick` with seed 1. Rows with a measured "before" are the Python exa
 | All requests but the claims bypass the proxy | pass | `scenario-not-staged`, since a partition must now hold traffic |
 | The status is always complete | blocked, but only because a takeover was missing | `completion-premature`, 13 findings |
 | The host runs outside its command's process tree | blocked, with advice about the gate | `host-outlived-command`, 18 findings |
+| `ackTimeout: 1s` for a real 4 s, and a new `deliveryId` after a timeout only | pass, at 8a9ad5e | fail |
 | A `stepTimeout` that the engine lacks | The setting did not exist | `step-timeout-not-observed` |
 
 `reference`, `no-takeover`, `at-most-once`, `optimistic-win`, `effectively-once-step-timeout`, the Python example, DBOS,
@@ -43,6 +44,13 @@ The first draft counted any later win or first attempt of another host. That wou
 attempt failed may requeue its step, a relay may send first, and optimistic racers all report a win. Only an owner that is
 held, paused or crashed at its gate has provably released nothing. A live one may still abandon its step or requeue it at
 `stepTimeout`, so those count only after a crash.
+
+## An understated ack timeout
+
+The withheld ack used to end with a closed connection just after the declared `ackTimeout`, so the engine took its path for
+a reset, and never that for a timeout. Blocking on a late retry was rejected, since an engine may back off. The ack is now
+withheld for as long as its connection is open and the workflow is incomplete, up to `recoveryDeadline` more. A truthful host has
+disconnected by then: the harness time of `reference` was 27.4 s before and 26.9 s after, in one run each.
 
 ## One executor
 
@@ -71,8 +79,6 @@ These were settled by reading the code, not by a run.
 
 ## Not found
 
-- An `ackTimeout` that is too low. The withheld ack then ends with a closed connection before the engine's own timeout, so a
-  defect on the timeout path alone is missed. A late retry proves nothing, since an engine may back off. The remedy is to
-  withhold the ack until the host retries or disconnects.
+- An `ackTimeout` that is too low by more than `recoveryDeadline`, or too low in an engine that reports completion before the ack.
 - A host that sends only some requests, such as its commits, around the proxy.
 - Ids derived from the step in an `at-most-once` engine that never runs a gated step twice, unless they equal the `logicalId`.
