@@ -11,6 +11,7 @@ import dev.effectcert.report.VerdictComparison;
 import dev.effectcert.report.VerificationKey;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +56,7 @@ class CompatibilityTest {
                 .hasFileName(stored.harnessVersion() + "-" + stored.outcome().getCode() + ".tar.gz");
         assertThat(judged.counts().effects()).isEqualTo(stored.counts().effects());
         assertThat(judged.counts().attempts()).isEqualTo(stored.counts().attempts());
+        assertThat(judged.getResult(Requirement.EVIDENCE_COMPLETE).reason()).isEqualTo(Reason.SATISFIED);
         if (stored.outcome() == Outcome.FAIL) {
             assertThat(judged.outcome()).isEqualTo(Outcome.FAIL);
         }

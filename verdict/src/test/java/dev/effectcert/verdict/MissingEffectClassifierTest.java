@@ -94,8 +94,10 @@ class MissingEffectClassifierTest {
 
     @Test
     void shouldExcuseAnAbandonedStepByAPauseOfAnotherHostOnlyAfterATimeout() {
-        abandonUntil(900).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
-        abandonUntil(2000).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
+        abandonUntil(959).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        abandonUntil(960).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
+        abandonUntil(1000).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
+        abandonUntil(1005).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
     }
 
     @Test

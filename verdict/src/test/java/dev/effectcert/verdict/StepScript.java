@@ -174,8 +174,7 @@ final class StepScript {
     List<Finding> listFindings(Requirement requirement) {
         List<Finding> findings = new ArrayList<>();
         Judge.judgeEvidence(history.toEvidence(), (id, finding) -> {
-            // An edit of many records also breaks scenarios, which ScenarioEditor is for.
-            if (id == requirement && finding.reason() != Reason.SCENARIO_NOT_STAGED) {
+            if (id == requirement) {
                 findings.add(finding);
             }
         });
@@ -189,7 +188,7 @@ final class StepScript {
     }
 
     void assertRepeat(Reason expected) {
-        assertThat(getRepeat().reason()).as("%s", getRepeat()).isEqualTo(expected);
+        assertReasons(Requirement.SINGLE_EFFECT, expected);
     }
 
     Finding getRepeat() {
