@@ -45,8 +45,8 @@ processor-minutes, much of it in the judge's fixed costs.
 | Of those, with a repeat | 20,045 | 0 | 11 (0.05%) | 20,034 |
 | Of those, with an abandonment | 1,550 | 0 | 2 (0.13%) | 1,548 |
 | Mutant without a violation | 27,899 | 0 | 7 | 27,892 |
-| Visible violation, 60% of all | 11,671 | 11,184 | 487 | 0 |
-| Other violation | 7,721 | 3,246 | 1,209 | 3,266 |
+| Visible violation, 60% of all | 11,669 | 11,184 | 485 | 0 |
+| Other violation | 7,723 | 3,246 | 1,211 | 3,266 |
 
 ## Counterexamples
 
@@ -73,14 +73,18 @@ Each has a minimal form in `SimulatedCounterexamplesTest`. Seeds are those at th
 | 15299 | A join's step timeout runs from its first dependency | pass | From its last |
 | by reading | A draining host closes its server, and the failed health checks explain its lost lease | pass | Possible, not proven |
 
-The simulator was wrong three times:
+The simulator was wrong four times:
 
 - It decided an owner's loss at the next claim, so a step that a resubmission had reset counted as expired (12438). It now
   decides when the store revokes the grant, which finds more violations.
 - The premature takeover under a host lease never renewed the lease, and ran one step 1,400 times.
 - It called every late execution of an undisturbed host visible. If the host's earlier incarnation sent the previous step and
-  exited, a correct engine with a slow outbox leaves the same records, and must pass (2005, 35863). This is the only
-  exemption that was added after seeing the judge's answers. Twice the rules were made stricter, which found 545 and 2582.
+  exited, a correct engine with a slow outbox leaves the same records, and must pass (2005, 35863).
+- Likewise for a long poll whose grant is answered after the completion. Its own check found that in a correct engine
+  (142733), where the judge had rightly blocked.
+
+The last two are the only exemptions that were added after the judge had run. Twice the rules were made stricter, which
+found 545 and 2582. Seeds 100,001 to 200,000 were first run after the last change to the judge, and gave no wrong verdict.
 
 ## What remains
 

@@ -3,6 +3,7 @@ package dev.effectcert.verdict.simulation;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -150,9 +151,22 @@ final class VisibleViolations {
         long undisturbedSinceNs = beginNs - context.getStallThresholdNs() - MARGIN_NS;
         return undisturbedSinceNs > completionNs
                 && !mayBeFromOutbox(execution)
+                && !mayBeLateGrant(execution.event().sender(), beginNs)
                 && streamIncidents(beginNs)
                         .noneMatch(incident -> incident.endNs() >= undisturbedSinceNs
                                 && incident.touchesHost(execution.event().sender()));
+    }
+
+    /** The store may have granted the step to a long poll a lease before the completion, and delayed the reply. */
+    private boolean mayBeLateGrant(Sender sender, long beginNs) {
+        return context.log()
+                .streamEntries(ServiceDelayed.class)
+                .filter(wait -> wait.event().sender().equals(sender)
+                        && wait.timeNs() <= beginNs
+                        && wait.timeNs() >= beginNs - MARGIN_NS)
+                .anyMatch(wait ->
+                        Math.max(claimableNs, wait.timeNs() - wait.event().longestWaitNs()) + design.takeoverTimeoutNs()
+                                <= completionNs);
     }
 
     /** An earlier incarnation of the sender sent the previous step, and may have saved this one before it exited. */
