@@ -54,6 +54,12 @@ Each kind of loss is one class. The same search runs under two certainties, so a
 - An aged lease was first allowed to explain a repeat at any later time. On the first real run an engine without heartbeats passed: its slow
   step began 25 ms after a partition of the same host, and was repeated 4.1 s later. The takeover must now follow within a lease, and each pair
   of hosts runs its pauses and partitions last.
+- A host's unrelated lost reply explained one of two successors of a crashed owner: the host was taken to have claimed first, and then to have
+  idled for 1.2 s. An execution must now show within half a lease of healthy time after its loss.
+- A claim inside a recorded pause was taken to be impossible. A pause is recorded 38 ms before it is confirmed, and in that time a correct
+  owner on a slow store sent five steps and so claimed their successors. That blocked one run.
+- Waits on the claim link counted toward a lease. Quartz's racers wait about 260 ms for each other's locks in every race, which filled a
+  quarter of its 7.5 s lease and left 6 of its 10 doubled races undetermined.
 - Any late ack counted as a failed attempt, although with an `ackTimeout` of 30 s an ack that is 1 s late is recorded too.
 - A saved delivery was first allowed to precede its dependency for any restarted host, which made every repeat by such a host undetermined in
   workflows that were alive at its crash. It now needs that host to have been late with the dependency too.

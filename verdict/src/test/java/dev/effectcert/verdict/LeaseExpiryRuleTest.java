@@ -16,6 +16,7 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +131,17 @@ class LeaseExpiryRuleTest {
                 .completeWorkflow(2200)
                 .sendEffect(A, "first", 9001)
                 .assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainAStepThatBecameClaimableWhileItsOwnersPauseWasBeingApplied() {
+        Supplier<StepScript> pausedOwner = () -> scriptStep()
+                .delayService(A, "renew", -3000, -100, 2900)
+                .injectFault(PAUSE, A, -13, 1500)
+                .sendEffect(B, "second", 550)
+                .sendEffect(A, "first", 1510);
+        pausedOwner.get().sendNeighbor(-1, A, 0).assertRepeat(EXPLAINED_REPEAT);
+        pausedOwner.get().sendNeighbor(-1, B, 0).assertRepeat(UNJUSTIFIED_REPEAT);
     }
 
     @Test

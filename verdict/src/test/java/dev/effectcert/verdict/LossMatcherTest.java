@@ -1,6 +1,7 @@
 package dev.effectcert.verdict;
 
 import static dev.effectcert.plan.Fault.Kind.CRASH;
+import static dev.effectcert.plan.Fault.Kind.LOST_REPLY;
 import static dev.effectcert.plan.Fault.Kind.PAUSE;
 import static dev.effectcert.plan.Partition.Target.WITNESS;
 import static dev.effectcert.verdict.History.A;
@@ -33,6 +34,18 @@ class LossMatcherTest {
         var script = scriptRepeat(2100).injectFault(CRASH, A, 20, 9000).sendEffect(C, "third", 4200);
         script.assertRepeat(UNJUSTIFIED_REPEAT);
         script.injectFault(CRASH, B, 2110, 9000).assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, AVOIDABLE_REPEAT", "2100, UNDETERMINED_REPEAT"})
+    void shouldNotProveALossOfAnExecutorThatThenStayedIdle(long lateMs, Reason expected) {
+        scriptStep()
+                .injectFault(LOST_REPLY, C, 1, 5)
+                .sendEffect(A, "first", 10)
+                .injectFault(CRASH, A, 20, 9000)
+                .sendEffect(B, "second", 2090)
+                .sendEffect(C, "third", lateMs)
+                .assertRepeat(expected);
     }
 
     @Test

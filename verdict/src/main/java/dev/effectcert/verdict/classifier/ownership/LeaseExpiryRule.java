@@ -37,8 +37,7 @@ final class LeaseExpiryRule implements LossRule {
         long claimNs = handover.claimNs();
         EngineTimeouts timeouts = handover.timeouts();
         TimeRange lastLease = new TimeRange(claimNs - timeouts.takeoverNs(), claimNs);
-        // Going on to the next step need not renew a workflow's lease, which a healthy owner keeps at least half
-        // unused.
+        // The next step need not renew a workflow's lease, of which a healthy owner uses at most half.
         boolean hasWorkflowLease = claimNs == owner.earliestClaimNs() && owner.workflowLeaseNs() < claimNs;
         long leaseAgeNs = hasWorkflowLease ? Math.min(timeouts.takeoverNs() / 2, claimNs - owner.workflowLeaseNs()) : 0;
         // A measured interruption may have begun with delays that were too short to record.
@@ -48,11 +47,13 @@ final class LeaseExpiryRule implements LossRule {
                 .filter(interruption -> interruption.period().overlapsRange(lastLease))
                 .mapToLong(interruption -> interruption.period().minNs() - marginNs)
                 .reduce(claimNs - leaseAgeNs, Math::min);
-        // A fault's end is recorded only after a health check.
+        // A fault's start is recorded before it is applied, and its end only after a health check.
+        boolean wasRunningAtClaim = hasWorkflowLease && owner.dependencyNs() <= claimNs;
         long runningNs = owner.streamDisturbances(Kind.PAUSE, Kind.LINK_PARTITION)
                 // A partition of replies only lets claims through.
                 .filter(fault -> fault.kind() == Kind.PAUSE || handover.certainty() == Certainty.PROVEN)
-                .filter(fault -> fault.period().containsTime(claimNs) && !owner.isPolling(claimNs))
+                .filter(fault ->
+                        fault.period().containsTime(claimNs) && !wasRunningAtClaim && !owner.isPolling(claimNs))
                 .mapToLong(fault -> Math.min(fault.period().maxNs() - timeouts.stallNs(), owner.startNs()))
                 .reduce(Math.max(claimNs, owner.dependencyNs()), Math::max);
         return Math.min(claimNs + timeouts.takeoverNs(), Math.max(runningNs, renewalNs + timeouts.takeoverNs()));

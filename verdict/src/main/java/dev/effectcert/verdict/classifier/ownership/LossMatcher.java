@@ -118,7 +118,7 @@ final class LossMatcher {
     private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
         long claimNs = adjustClaimNs(owner, earliestClaimNs);
         return owner.earliestClaimNs() <= owner.completionNs()
-                && owner.measureLatenessNs() <= getLatenessLimitNs(owner, later)
+                && owner.measureLatenessNs(owner.completionNs()) <= getLatenessLimitNs(owner, later)
                 && (later.isEmpty() || extendOrder(new Predecessor(owner, claimNs), later));
     }
 
@@ -181,6 +181,15 @@ final class LossMatcher {
                 .flatMap(rule -> rule.streamLosses(handover))
                 .filter(loss -> loss.timeNs() <= limitNs && isAdmitted.test(loss.type()))
                 .filter(loss -> losses.stream().noneMatch(loss::isUsedUpBy))
+                .filter(loss -> certainty == Certainty.POSSIBLE || followsPromptly(owner, loss))
                 .toList();
+    }
+
+    /** A displaced owner goes on once it can. One that shows much later probably claimed the step after the loss. */
+    private boolean followsPromptly(Ownership owner, Loss loss) {
+        return loss.type() == Loss.Type.STEP_TIMEOUT
+                || owner.attemptTimesNs().isEmpty()
+                || owner.isFromOutbox()
+                || owner.measureLatenessNs(loss.timeNs()) <= timeouts.getSettlementNs() / 2;
     }
 }

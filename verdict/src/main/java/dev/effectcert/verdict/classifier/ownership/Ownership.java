@@ -75,11 +75,10 @@ record Ownership(
         return Math.min(completionNs, Math.max(dependentNs, findHealthyPeriodEndNs(timeouts.getSettlementNs())));
     }
 
-    /** Returns how long the executor was undisturbed between the workflow's completion and the execution's start. */
-    long measureLatenessNs() {
+    /** Returns how long the executor was undisturbed between {@code fromNs} and the execution's start. */
+    long measureLatenessNs(long fromNs) {
         // A hold at the gate before the start belongs to another execution.
-        return listHealthyPeriods(
-                        completionNs, startNs, disturbances.stream().filter(hold -> hold.kind() != Kind.GATE_HOLD))
+        return listHealthyPeriods(fromNs, startNs, disturbances.stream().filter(hold -> hold.kind() != Kind.GATE_HOLD))
                 .stream()
                 .mapToLong(TimeRange::getLengthNs)
                 .sum();
