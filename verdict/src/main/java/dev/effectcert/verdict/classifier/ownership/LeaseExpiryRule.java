@@ -52,8 +52,8 @@ final class LeaseExpiryRule implements LossRule {
         long runningNs = owner.streamDisturbances(Kind.PAUSE, Kind.LINK_PARTITION)
                 // A partition of replies only lets claims through.
                 .filter(fault -> fault.kind() == Kind.PAUSE || handover.certainty() == Certainty.PROVEN)
-                .filter(fault ->
-                        fault.period().containsTime(claimNs) && !wasRunningAtClaim && !owner.isPolling(claimNs))
+                .filter(fault -> fault.period().containsTime(claimNs) && !owner.isPolling(claimNs))
+                .filter(fault -> !wasRunningAtClaim || claimNs > fault.period().minNs() + timeouts.stallNs())
                 .mapToLong(fault -> Math.min(fault.period().maxNs() - timeouts.stallNs(), owner.startNs()))
                 .reduce(Math.max(claimNs, owner.dependencyNs()), Math::max);
         return Math.min(claimNs + timeouts.takeoverNs(), Math.max(runningNs, renewalNs + timeouts.takeoverNs()));
