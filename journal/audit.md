@@ -186,3 +186,18 @@ Spares were needed there. Without the aborted runs, these tries were not staged:
 
 Both mutants ran again after that change, on e4a37a1 with seed 1, and exited 1. `seal-early` gave 22 violations of P3, and one late
 duplicate passed. `ack-after-one-replica` gave 7 violations of P1, and lost 1,952 acks.
+
+## After the ownership model and the stored schedule
+
+| New promise | Audited by |
+|---|---|
+| A scenario that was inapplicable twice does not block | `check_pass_needs_every_scenario`. It counts only a partition, lost reply or withheld ack that started, never landed and ended as `not-confirmed`. The audit's engine waits for acks, so a crash or pause is never waived |
+| Every staged fault landed | `check_staged_faults_landed`, now for every kind, and for the successor's crash |
+| `coverage.scenarios` counts inapplicable runs | `check_scenario_counts` |
+| Verdict and certificate have `rulesVersion` | `check_rules_version`, `check_certificate` |
+| `schedule.json` has the verdict's `scheduleDigest` | `check_stored_schedule` |
+| Which loss explains a repeat; `stepTimeout`; format 1 | Not audited, except through the outcomes of the `effectively-once` variants |
+
+At ec80c40, seed 1 was clean at the first try: 28 runs, 73 faults and 110,624 acknowledged attempts, in 443 s and 55
+processor-minutes on a shared 32-core machine. No scenario was inapplicable, so the waiver has run only in unit tests. The mutants
+were not run again.
