@@ -8,7 +8,6 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.C;
 import static dev.effectcert.verdict.History.RESTARTED_A;
-import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
 import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
@@ -19,7 +18,10 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Scenario;
 import java.util.List;
 import java.util.function.Supplier;
@@ -146,14 +148,15 @@ class LossMatcherTest {
         script.assertRepeat(EXPLAINED_REPEAT);
     }
 
-    @Test
-    void shouldMatchALongChainOfLosses() {
+    @ParameterizedTest
+    @CsvSource({"200, AVOIDABLE_REPEAT", "201, UNDETERMINED_REPEAT", "3000, UNDETERMINED_REPEAT"})
+    void shouldMatchALongChainOfLossesUpToTheLimit(int executionCount, Reason expected) {
         var script = scriptStep();
-        for (long timeMs = 1; timeMs <= 100; timeMs++) {
+        for (long timeMs = 1; timeMs <= executionCount; timeMs++) {
             script.sendEffect(A, "execution" + timeMs, timeMs)
                     .delayAck(A, AckOutcome.CONNECTION_CLOSED, timeMs, timeMs);
         }
-        script.assertRepeat(AVOIDABLE_REPEAT);
+        script.assertRepeat(expected);
     }
 
     @Test
@@ -164,5 +167,62 @@ class LossMatcherTest {
             script.sendEffect(A, "execution" + index, 12_000 + index);
         }
         script.assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, EXPLAINED_REPEAT", "2101, UNJUSTIFIED_REPEAT"})
+    void shouldFindTheExecutorOfARelayedDeliveryAmongHundredsOfIncarnations(long crashMs, Reason expected) {
+        int lastIncarnation = 40;
+        var script = scriptStep();
+        // The earlier incarnations exit before the workflow is submitted, so none of them can have run the step.
+        var workflow = script.history.plan.getWorkflowOfStep(script.step);
+        script.history.removeEvents(WorkflowSubmitted.class, event -> event.workflow() == workflow.index());
+        script.addEvent(-10, new WorkflowSubmitted(workflow.index(), workflow.host()));
+        for (int incarnation = 2; incarnation <= lastIncarnation; incarnation++) {
+            for (int host = 0; host < 8; host++) {
+                var sender = new Sender(host, incarnation);
+                script.history.addEvents(
+                        -90_000 + incarnation,
+                        History.getAgent(sender),
+                        new HostExited(new Sender(host, incarnation - 1), 1, false),
+                        new HostStarting(sender),
+                        new HostReady(sender));
+            }
+        }
+        var first = new Sender(A.host(), lastIncarnation);
+        var second = new Sender(B.host(), lastIncarnation);
+        script.history
+                .scriptScenario(Scenario.Kind.SLOW_STEP)
+                .holdAtGate(first, "first", -9000, -8000)
+                .sendEffect(second, "first", -7000);
+        script.sendEffect(first, "first", 10)
+                .sendEffect(second, "second", 2100)
+                .injectFault(CRASH, new Sender(C.host(), lastIncarnation), crashMs, 3000)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8100, EXPLAINED_REPEAT", "1900, UNJUSTIFIED_REPEAT"})
+    void shouldProveALaterExpiryIfAnEarlierOneLeftTheExecutorIdle(long successorMs, Reason expected) {
+        scriptStep()
+                .delayService(A, "renew", 1500, 2600, 400)
+                .delayService(A, "renew", 6000, 9000, 400)
+                .sendEffect(B, "second", successorMs)
+                .sendEffect(A, "first", 9010)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2100, UNDETERMINED_REPEAT", "900, UNJUSTIFIED_REPEAT"})
+    void shouldNotRuleOutTheExpiryOfASuccessorThatTookOverAtOnce(long thirdMs, Reason expected) {
+        scriptScenario()
+                .sendEffect(A, "first", 10)
+                .injectFault(CRASH, A, 20, 9000)
+                .claimStep(B, true, 30, 35)
+                .injectFault(PAUSE, B, 40, 9000)
+                .claimStep(C, true, thirdMs - 10, thirdMs - 5)
+                .sendEffect(C, "third", thirdMs)
+                .sendEffect(B, "second", 9010)
+                .assertRepeat(expected);
     }
 }

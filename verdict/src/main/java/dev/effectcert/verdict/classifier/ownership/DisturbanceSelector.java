@@ -11,21 +11,37 @@ import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.history.TimeRange;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Selects what touched one executor of a step, and puts it on that executor's clock. */
-record DisturbanceSelector(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
+final class DisturbanceSelector {
+    private final RunHistory history;
+    private final StepRecords step;
+    private final EngineTimeouts timeouts;
+    private final Certainty certainty;
+    private final Map<RecordId, Disturbance> anomalies;
+    private final Map<Integer, Long> lastRecordNsByAgent = new HashMap<>();
+
+    DisturbanceSelector(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
+        this.history = history;
+        this.step = step;
+        this.timeouts = timeouts;
+        this.certainty = certainty;
+        anomalies = step.indexAckAnomalies();
+    }
+
     /** Leaves out what ended too long before {@code claimNs} to have aged a lease. */
     List<Disturbance> selectDisturbances(Sender executor, int agent, long claimNs, List<Recorded<Attempt>> attempts) {
         long fromNs = claimNs - timeouts.getSettlementNs();
-        Map<RecordId, Disturbance> anomalies = step.indexAckAnomalies();
+        long toNs = lastRecordNsByAgent.computeIfAbsent(agent, this::findLastRecordNs);
         Stream<Disturbance> ofExecutor = Stream.of(
                         history.disturbances().streamForHost(executor.host(), agent),
                         step.listHolds().stream(),
-                        history.serviceDelays().streamDelays(executor, fromNs, findLastRecordNs(agent)),
+                        history.serviceDelays().streamDelays(executor, fromNs, toNs),
                         streamPeerExits(executor))
                 .flatMap(Function.identity())
                 .filter(disturbance -> disturbance.sender() == null || executor.equals(disturbance.sender()));

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.history.TimeRange;
 import java.util.stream.Stream;
 
 /** The executor's process ended. */
@@ -15,10 +16,19 @@ final class ExitRule implements LossRule {
         return owner.streamDisturbances(Kind.EXIT).map(exit -> {
             Loss loss = Loss.createSingleUse(Loss.Type.EXIT, findEarliestExitNs(handover, exit), exit);
             // Another host may take over at once, but the manifest says that it waits for the lease.
-            return handover.isOnSameHost()
+            return handover.isOnSameHost() || mayBeClaimedAtOnce(handover, loss.timeNs())
                     ? loss
                     : loss.withNextClaim(LeaseExpiryRule.findEarliestTakeoverNs(handover));
         });
+    }
+
+    /** Services that crashed with the executor grant no claim, so their crash is no loss of its successor. */
+    private static boolean mayBeClaimedAtOnce(Handover handover, long exitNs) {
+        TimeRange detection = new TimeRange(exitNs, exitNs + handover.timeouts().stallNs());
+        return handover.certainty() == Certainty.POSSIBLE
+                && handover.owner()
+                        .streamDisturbances(Kind.SERVICE_OUTAGE)
+                        .noneMatch(outage -> outage.period().overlapsRange(detection));
     }
 
     /** An exit is detected late, but it cannot precede what the process sent. */

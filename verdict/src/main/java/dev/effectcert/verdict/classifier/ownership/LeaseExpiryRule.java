@@ -15,10 +15,11 @@ final class LeaseExpiryRule implements LossRule {
         long takeoverNs = handover.timeouts().takeoverNs();
         Interruptions interruptions =
                 new Interruptions(streamInterruptions(handover.owner()).toList(), takeoverNs, handover.certainty());
-        Stream<Loss> ofNewLease = interruptions
-                .findExpiry(handover.claimNs() + takeoverNs)
-                .map(expiry -> Loss.createRecurring(Loss.Type.LEASE_EXPIRY, expiry.timeNs(), expiry.cause()))
-                .stream();
+        long leaseEndNs = handover.claimNs() + takeoverNs;
+        Stream<Loss> ofNewLease = Stream.of(leaseEndNs, findPromptInterruptionNs(handover, leaseEndNs))
+                .flatMap(fromNs -> interruptions.findExpiry(fromNs).stream())
+                .distinct()
+                .map(expiry -> Loss.createRecurring(Loss.Type.LEASE_EXPIRY, expiry.timeNs(), expiry.cause()));
         Stream<Loss> ofAgedLease = interruptions
                 .findExpiry(findEarliestTakeoverNs(handover))
                 .filter(expiry ->
@@ -57,6 +58,19 @@ final class LeaseExpiryRule implements LossRule {
                 .mapToLong(fault -> Math.min(fault.period().maxNs() - timeouts.stallNs(), owner.startNs()))
                 .reduce(Math.max(claimNs, owner.dependencyNs()), Math::max);
         return Math.min(claimNs + timeouts.takeoverNs(), Math.max(runningNs, renewalNs + timeouts.takeoverNs()));
+    }
+
+    /** The first expiry is not proven if the execution began long after it, but one in a later interruption can be. */
+    private static long findPromptInterruptionNs(Handover handover, long fromNs) {
+        Ownership owner = handover.owner();
+        if (handover.certainty() == Certainty.POSSIBLE || owner.startsPromptlyAfter(fromNs, handover.timeouts())) {
+            return fromNs;
+        }
+        return streamInterruptions(owner)
+                .mapToLong(interruption -> interruption.period().minNs())
+                .filter(startNs -> startNs > fromNs && owner.startsPromptlyAfter(startNs, handover.timeouts()))
+                .min()
+                .orElse(fromNs);
     }
 
     /** A host that is running again soon renews its lease, so the expiry and the takeover must both follow closely. */

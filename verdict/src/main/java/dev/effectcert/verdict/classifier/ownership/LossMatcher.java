@@ -22,6 +22,9 @@ final class LossMatcher {
     /** The search is exponential only if many executions have losses. A step of a correct engine needs a few tries. */
     private static final int MAX_TRIES = 20_000;
 
+    /** The search recurses once for each execution, so more could overflow the stack. */
+    private static final int MAX_EXECUTIONS = 200;
+
     private final Clocks clocks;
     private final EngineTimeouts timeouts;
     private final Certainty certainty;
@@ -45,14 +48,18 @@ final class LossMatcher {
     Optional<List<Loss>> matchRepeats(List<List<Ownership>> executions) {
         // Only the last execution needs no loss, which decides most broken steps without a search.
         if (executions.stream()
-                        .filter(candidates -> !hasAnyLoss(candidates))
+                        .filter(candidates -> candidates.stream()
+                                .noneMatch(owner -> hasAnyLoss(owner, owner.earliestClaimNs(), TimeRange.INFINITY_NS)))
                         .limit(2)
                         .count()
                 > 1) {
             return Optional.empty();
         }
-        boolean isMatched = extendOrder(null, executions) || (tryCount > MAX_TRIES && certainty == Certainty.POSSIBLE);
-        return isMatched ? Optional.of(List.copyOf(losses)) : Optional.empty();
+        if (executions.size() <= MAX_EXECUTIONS && extendOrder(null, executions)) {
+            return Optional.of(List.copyOf(losses));
+        }
+        boolean isCutShort = executions.size() > MAX_EXECUTIONS || tryCount > MAX_TRIES;
+        return isCutShort && certainty == Certainty.POSSIBLE ? Optional.of(List.of()) : Optional.empty();
     }
 
     /** Returns whether one of {@code candidates} was lost before its {@code start}, which shows the step abandoned. */
@@ -64,16 +71,9 @@ final class LossMatcher {
     }
 
     /** Every rule is most permissive toward the next incarnation of the owner's own host. */
-    private boolean hasAnyLoss(List<Ownership> candidates) {
-        return candidates.stream()
-                .anyMatch(owner -> !listLosses(
-                                owner,
-                                owner.earliestClaimNs(),
-                                TimeRange.INFINITY_NS,
-                                new Sender(
-                                        owner.executor().host(),
-                                        owner.executor().incarnation() + 1))
-                        .isEmpty());
+    private boolean hasAnyLoss(Ownership owner, long claimNs, long deadlineNs) {
+        Sender successor = new Sender(owner.executor().host(), owner.executor().incarnation() + 1);
+        return !listLosses(owner, claimNs, deadlineNs, successor).isEmpty();
     }
 
     /** A predecessor that is waiting for the choice of its successor. */
@@ -81,6 +81,10 @@ final class LossMatcher {
 
     private boolean extendOrder(@Nullable Predecessor previous, List<List<Ownership>> remaining) {
         long deadlineNs = previous == null ? 0 : findDeadlineNs(previous.owner().agent(), remaining);
+        // A relayed delivery can have hundreds of executors, and trying each pair of them would exceed MAX_TRIES.
+        if (previous != null && !hasAnyLoss(previous.owner(), previous.claimNs(), deadlineNs)) {
+            return false;
+        }
         for (int index = 0; index < remaining.size(); index++) {
             List<List<Ownership>> later = new ArrayList<>(remaining);
             for (Ownership owner : later.remove(index)) {
@@ -190,6 +194,6 @@ final class LossMatcher {
         return loss.type() == Loss.Type.STEP_TIMEOUT
                 || owner.attemptTimesNs().isEmpty()
                 || owner.isFromOutbox()
-                || owner.measureLatenessNs(loss.timeNs()) <= timeouts.getSettlementNs() / 2;
+                || owner.startsPromptlyAfter(loss.timeNs(), timeouts);
     }
 }

@@ -84,6 +84,10 @@ record Ownership(
                 .sum();
     }
 
+    boolean startsPromptlyAfter(long timeNs, EngineTimeouts timeouts) {
+        return measureLatenessNs(timeNs) <= timeouts.getSettlementNs() / 2;
+    }
+
     private static List<TimeRange> listHealthyPeriods(long fromNs, long toNs, Stream<Disturbance> causes) {
         return new TimeRange(fromNs, toNs)
                 .subtractRanges(causes.map(Disturbance::period).toList());
