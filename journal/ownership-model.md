@@ -60,6 +60,10 @@ Each kind of loss is one class. The same search runs under two certainties, so a
   owner on a slow store sent five steps and so claimed their successors. That blocked one run.
 - Waits on the claim link counted toward a lease. Quartz's racers wait about 260 ms for each other's locks in every race, which filled a
   quarter of its 7.5 s lease and left 6 of its 10 doubled races undetermined.
+- A slow outbox was expected only of a host that had sent the previous step. A first step has none, so the correct `effectively-once-local-outbox`
+  was blocked on 3 of 10 seeds. The host that was given the workflow now counts too.
+- Two recorded claims that both won just after a long outage passed as an aged lease. Denying an aged lease to every claim after the
+  interruption would block the Quartz node that resumes and wins a step, so only claims that overlapped lose that proof.
 - Any late ack counted as a failed attempt, although with an `ackTimeout` of 30 s an ack that is 1 s late is recorded too.
 - A saved delivery was first allowed to precede its dependency for any restarted host, which made every repeat by such a host undetermined in
   workflows that were alive at its crash. It now needs that host to have been late with the dependency too.

@@ -183,4 +183,16 @@ class LeaseExpiryRuleTest {
                 .sendEffect(A, "first", 4010)
                 .assertRepeat(expected);
     }
+
+    @ParameterizedTest
+    @CsvSource({"1700, UNDETERMINED_REPEAT", "500, UNJUSTIFIED_REPEAT"})
+    void shouldNotProveAnAgedLeaseForClaimsThatRacedAfterAnOutage(long outageEndMs, Reason expected) {
+        scriptScenario()
+                .crashServices(20, outageEndMs)
+                .claimStep(A, true, 2100, 2105)
+                .claimStep(B, true, 2100, 2105)
+                .sendEffect(A, "first", 2110)
+                .sendEffect(B, "second", 2111)
+                .assertRepeat(expected);
+    }
 }

@@ -131,6 +131,23 @@ class LossMatcherTest {
                 .assertRepeat(UNJUSTIFIED_REPEAT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, EXPLAINED_REPEAT", "2, UNDETERMINED_REPEAT"})
+    void shouldExpectASlowOutboxForAFirstStepOnlyOfTheHostThatWasGivenTheWorkflow(int startHost, Reason expected) {
+        var secondStep = scriptStep();
+        var script = new StepScript(secondStep.history, secondStep.step - 1);
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
+        script.history.removeEvents(WorkflowSubmitted.class, submission -> submission.workflow() == workflow);
+        script.addEvent(0, new WorkflowSubmitted(workflow, startHost))
+                .injectFault(CRASH, A, 20, 2000)
+                .addEvent(25, new HostExited(A, 137, true))
+                .addEvent(1900, new HostStarting(RESTARTED_A))
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .sendEffect(RESTARTED_A, "first", 3500)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldBlockIfTheSavedDeliveryCanHavePrecededItsDependency() {
         var script = restartOwner(scriptStep()).sendNeighbor(-1, B, 2090);

@@ -123,6 +123,19 @@ final class ScenarioActions {
         });
     }
 
+    /** Dispatches the step to the rival, and waits until it enters the claim, which a slow host does only later. */
+    void awaitRivalAtClaim() {
+        CompletableFuture<Boolean> entry = new CompletableFuture<>();
+        boolean isDispatched =
+                Waits.callBlocking(() -> components.races().dispatchStep(scenario.workflow(), scenario.rival(), _ -> {
+                    entry.complete(true);
+                    return entry;
+                }));
+        if (isDispatched) {
+            Waits.awaitCompletion(entry, plan.getProfile().windows().barrierTimeout());
+        }
+    }
+
     void dispatchStep(int host) {
         Waits.runBlocking(() -> components.races().dispatchStep(scenario.workflow(), host));
     }

@@ -77,17 +77,17 @@ final class ScenarioScript {
 
     private Optional<Breakpoint> runRepeatedSubmission() {
         actions.submitToBothHosts();
-        Optional<Breakpoint> gate = runAtGate(_ -> resubmitAndContend());
+        Optional<Breakpoint> gate = runAtGate(_ -> {
+            actions.submitToBothHosts();
+            actions.awaitRivalAtClaim();
+            actions.contendForStep(plan.getSettleTime());
+        });
         if (gate.isPresent() && actions.awaitCompletion(timings.recoveryDeadline())) {
-            resubmitAndContend();
+            // A workflow that the submission has reset awaits a dispatch, like a new one.
+            actions.submitToBothHosts();
+            actions.contendForStep(plan.getSettleTime());
         }
         return gate;
-    }
-
-    /** A workflow that the submission has reset awaits a dispatch, like a new one. */
-    private void resubmitAndContend() {
-        actions.submitToBothHosts();
-        actions.contendForStep(plan.getSettleTime());
     }
 
     private Optional<Breakpoint> runParallelBranches() {

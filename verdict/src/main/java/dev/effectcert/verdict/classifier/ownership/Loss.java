@@ -44,6 +44,10 @@ public record Loss(Type type, long timeNs, long nextClaimNs, RecordId record, bo
         return new Loss(type, timeNs, Math.max(timeNs, claimNs), record, isSingleUse);
     }
 
+    boolean isOfAgedLease() {
+        return type == Type.LEASE_EXPIRY && isSingleUse;
+    }
+
     boolean isUsedUpBy(Loss earlier) {
         return isSingleUse && type == earlier.type && record.equals(earlier.record);
     }

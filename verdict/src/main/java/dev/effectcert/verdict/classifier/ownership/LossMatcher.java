@@ -106,6 +106,10 @@ final class LossMatcher {
         Ownership owner = previous.owner();
         predecessors.add(owner.executor());
         for (Loss loss : listLosses(owner, previous.claimNs(), deadlineNs, successor.executor())) {
+            // Two claims that win together are more likely a broken claim than a lease that expired between them.
+            if (certainty == Certainty.PROVEN && loss.isOfAgedLease() && owner.racedWith(successor)) {
+                continue;
+            }
             long nextClaimNs = Math.min(loss.nextClaimNs(), deadlineNs);
             long claimNs = certainty.selectStartNs(
                     clocks.convertRange(new TimeRange(nextClaimNs, nextClaimNs), owner.agent(), successor.agent()));

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  *     startNs}; otherwise {@code earliestClaimNs}
  * @param workflowLeaseNs if the executor may have held a lease on the workflow since an earlier step, the earliest
  *     start of that lease; otherwise infinity
+ * @param hadWorkflow whether the executor sent the previous step, or its host was given the workflow of a first step
  * @param exitNs the executor was gone by this time
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began
@@ -33,6 +34,7 @@ record Ownership(
         long earliestClaimNs,
         long dependencyNs,
         long workflowLeaseNs,
+        boolean hadWorkflow,
         long exitNs,
         long completionNs,
         long dependentNs,
@@ -42,12 +44,24 @@ record Ownership(
 
     /**
      * Returns whether the execution can be expected to have waited in an outbox: another host sent it, or a later
-     * incarnation of an executor that had just sent the previous step.
+     * incarnation of an executor that had the workflow.
      */
     boolean isFromOutbox() {
         return start.event() instanceof Attempt attempt
                 && !attempt.sender().equals(executor)
-                && (attempt.sender().host() != executor.host() || workflowLeaseNs < TimeRange.INFINITY_NS);
+                && (attempt.sender().host() != executor.host() || hadWorkflow);
+    }
+
+    /** Returns whether both executors won dispatched claims that were in progress together. */
+    boolean racedWith(Ownership other) {
+        return agent == other.agent
+                && streamClaims().anyMatch(claim -> other.streamClaims().anyMatch(claim::overlapsRange));
+    }
+
+    private Stream<TimeRange> streamClaims() {
+        return streamDisturbances(Kind.CLAIM_HOLD)
+                .map(Disturbance::period)
+                .filter(claim -> claim.minNs() == earliestClaimNs);
     }
 
     /** Returns whether the store could grant a step at {@code timeNs} without any further request of the executor. */

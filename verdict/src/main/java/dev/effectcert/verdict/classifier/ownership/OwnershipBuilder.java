@@ -168,6 +168,11 @@ final class OwnershipBuilder {
                 .filter(_ -> dependencyNs.isPresent())
                 .map(submission -> selectStartNs(submission, agent))
                 .orElse(TimeRange.INFINITY_NS);
+        boolean wasGivenWorkflow = step.getStep() == workflow.firstStep()
+                && history.log()
+                        .findSubmission(workflow)
+                        .filter(submission -> submission.event().host() == executor.host())
+                        .isPresent();
         return new Ownership(
                 executor,
                 agent,
@@ -176,6 +181,7 @@ final class OwnershipBuilder {
                 claimNs,
                 dependencyNs.orElse(claimNs),
                 workflowLeaseNs,
+                dependencyNs.isPresent() || wasGivenWorkflow,
                 lifetime.maxNs(),
                 selectFirstDeadlineNs(history.log().findCompletion(workflow).stream(), agent),
                 selectFirstDeadlineNs(step.getDependentStarts().stream(), agent),
