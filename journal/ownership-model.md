@@ -64,6 +64,13 @@ Each kind of loss is one class. The same search runs under two certainties, so a
   was blocked on 3 of 10 seeds. The host that was given the workflow now counts too.
 - Two recorded claims that both won just after a long outage passed as an aged lease. Denying an aged lease to every claim after the
   interruption would block the Quartz node that resumes and wins a step, so only claims that overlapped lose that proof.
+- The variant that reruns one completed step passed four full-size runs that had 8 cores each, and was blocked in a fifth. Their agents were
+  stalled almost throughout, so every host had an aged lease, and the same stalls excused the 3 s by which the rerun followed the completion. A
+  host that passes its health checks is running, so only its own stalls, its faults and long waits now cover that time. Two of the four are
+  now blocked. The other two still pass; I did not trace them to the end, and suspect a host that was stalled throughout.
+- The same variant was blocked in 2 of 20 quick runs. The two searches let doubts compound: short waits made a loss possible, and a slow start made the
+  time possible. Restricting only aged leases changed nothing, because the search then took the other order. A third search now separates the two
+  doubts, and a match that needs both is no match.
 - Any late ack counted as a failed attempt, although with an `ackTimeout` of 30 s an ack that is 1 s late is recorded too.
 - A saved delivery was first allowed to precede its dependency for any restarted host, which made every repeat by such a host undetermined in
   workflows that were alive at its crash. It now needs that host to have been late with the dependency too.

@@ -15,6 +15,7 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,28 @@ class LeaseExpiryRuleTest {
                 .sendEffect(A, "first", 1510);
         pausedOwner.get().sendNeighbor(-1, A, 0).assertRepeat(EXPLAINED_REPEAT);
         pausedOwner.get().sendNeighbor(-1, B, 0).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-10, UNDETERMINED_REPEAT", "3200, UNDETERMINED_REPEAT", "3900, EXPLAINED_REPEAT"})
+    void shouldNotExplainARerunAfterCompletionByABusyAgent(long hostStallEndMs, Reason expected) {
+        scriptStep()
+                .addEvent(4100, new AgentStalled(7_000_000_000L))
+                .stallHost(B, -3000, hostStallEndMs)
+                .sendNeighbor(-1, A, 0)
+                .sendEffect(A, "first", 500)
+                .completeWorkflow(900)
+                .sendEffect(B, "second", 4000)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 1800, UNDETERMINED_REPEAT", "200, 1900, UNJUSTIFIED_REPEAT", "400, 1900, UNDETERMINED_REPEAT"})
+    void shouldFailARerunThatNeedsBothAnUnprovenLossAndASlowStart(long longestWaitMs, long rerunMs, Reason expected) {
+        scriptRepeat(rerunMs)
+                .delayService(A, "renew", -3000, 800, longestWaitMs)
+                .completeWorkflow(900)
+                .assertRepeat(expected);
     }
 
     @Test

@@ -7,9 +7,9 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.classifier.ownership.Certainty;
 import dev.effectcert.verdict.classifier.ownership.EngineTimeouts;
 import dev.effectcert.verdict.classifier.ownership.OwnershipModel;
+import dev.effectcert.verdict.classifier.ownership.Search;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
@@ -88,13 +88,13 @@ public final class MissingEffectClassifier {
         Recorded<?> end = findFirstAttempt(workflow, abandonedSteps.nextClearBit(step))
                 .filter(next -> !history.clocks().isBefore(next, opening))
                 .orElse(completion);
-        Predicate<Certainty> hasLoss = certainty ->
-                model.matchAbandonment(Objects.requireNonNull(recordsByStep.get(step)), opening, end, certainty);
-        if (hasLoss.test(Certainty.PROVEN)) {
+        Predicate<Search> hasLoss =
+                search -> model.matchAbandonment(Objects.requireNonNull(recordsByStep.get(step)), opening, end, search);
+        if (hasLoss.test(Search.STRICT)) {
             return Optional.empty();
         }
         return Optional.of(Finding.createForStep(
-                hasLoss.test(Certainty.POSSIBLE) ? Reason.UNDETERMINED_LOSS : provenReason,
+                hasLoss.test(Search.POSSIBLE_LOSSES) ? Reason.UNDETERMINED_LOSS : provenReason,
                 step,
                 "was abandoned without an effect, and no execution of it is known to have been lost",
                 records));

@@ -7,10 +7,10 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.classifier.ownership.Certainty;
 import dev.effectcert.verdict.classifier.ownership.EngineTimeouts;
 import dev.effectcert.verdict.classifier.ownership.Loss;
 import dev.effectcert.verdict.classifier.ownership.OwnershipModel;
+import dev.effectcert.verdict.classifier.ownership.Search;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
@@ -65,8 +65,8 @@ public final class RepeatClassifier {
                 > 1) {
             return createFinding(step, Reason.REPEATED_EFFECT, "under different logical ids", List.of());
         }
-        return model.matchRepeats(step, Certainty.PROVEN, type -> !type.isAvoidable())
-                .or(() -> model.matchRepeats(step, Certainty.PROVEN, _ -> true))
+        return model.matchRepeats(step, Search.STRICT, type -> !type.isAvoidable())
+                .or(() -> model.matchRepeats(step, Search.STRICT, _ -> true))
                 .map(losses -> describeExplained(step, losses))
                 .orElseGet(() -> describeUnexplained(step));
     }
@@ -94,11 +94,12 @@ public final class RepeatClassifier {
     private Finding describeUnexplained(StepRecords step) {
         String hint = history.run().manifest().timings().stepTimeout() == null
                         && modelWithStepTimeout
-                                .matchRepeats(step, Certainty.PROVEN, _ -> true)
+                                .matchRepeats(step, Search.STRICT, _ -> true)
                                 .isPresent()
                 ? "; timings.stepTimeout would permit this, if the engine runs a slow step again by design"
                 : "";
-        Optional<List<Loss>> possibleLosses = model.matchRepeats(step, Certainty.POSSIBLE, _ -> true);
+        Optional<List<Loss>> possibleLosses = model.matchRepeats(step, Search.POSSIBLE_LOSSES, _ -> true)
+                .or(() -> model.matchRepeats(step, Search.SLOW_EXECUTIONS, _ -> true));
         if (possibleLosses.isPresent()) {
             return createFinding(
                     step,

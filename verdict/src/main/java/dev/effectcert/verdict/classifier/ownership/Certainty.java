@@ -3,7 +3,7 @@ package dev.effectcert.verdict.classifier.ownership;
 import dev.effectcert.verdict.history.TimeRange;
 
 /** How doubt in the evidence is resolved. A pass needs a proven loss, and a fail needs that none is even possible. */
-public enum Certainty {
+enum Certainty {
     PROVEN,
     POSSIBLE;
 

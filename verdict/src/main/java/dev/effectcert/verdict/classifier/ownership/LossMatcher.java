@@ -27,16 +27,18 @@ final class LossMatcher {
 
     private final Clocks clocks;
     private final EngineTimeouts timeouts;
+    private final Search search;
     private final Certainty certainty;
     private final Predicate<Loss.Type> isAdmitted;
     private final List<Loss> losses = new ArrayList<>();
     private final List<Sender> predecessors = new ArrayList<>();
     private int tryCount;
 
-    LossMatcher(Clocks clocks, EngineTimeouts timeouts, Certainty certainty, Predicate<Loss.Type> isAdmitted) {
+    LossMatcher(Clocks clocks, EngineTimeouts timeouts, Search search, Predicate<Loss.Type> isAdmitted) {
         this.clocks = clocks;
         this.timeouts = timeouts;
-        this.certainty = certainty;
+        this.search = search;
+        certainty = search.getCertainty();
         this.isAdmitted = isAdmitted;
     }
 
@@ -59,7 +61,7 @@ final class LossMatcher {
             return Optional.of(List.copyOf(losses));
         }
         boolean isCutShort = executions.size() > MAX_EXECUTIONS || tryCount > MAX_TRIES;
-        return isCutShort && certainty == Certainty.POSSIBLE ? Optional.of(List.of()) : Optional.empty();
+        return isCutShort && search != Search.STRICT ? Optional.of(List.of()) : Optional.empty();
     }
 
     /** Returns whether one of {@code candidates} was lost before its {@code start}, which shows the step abandoned. */
@@ -126,7 +128,8 @@ final class LossMatcher {
     private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
         long claimNs = adjustClaimNs(owner, earliestClaimNs);
         return owner.earliestClaimNs() <= owner.completionNs()
-                && owner.measureLatenessNs(owner.completionNs()) <= getLatenessLimitNs(owner, later)
+                && owner.measureRunnableNs(owner.completionNs(), search != Search.STRICT)
+                        <= getLatenessLimitNs(owner, later)
                 && (later.isEmpty() || extendOrder(new Predecessor(owner, claimNs), later));
     }
 
@@ -136,13 +139,20 @@ final class LossMatcher {
      */
     private long getLatenessLimitNs(Ownership owner, List<List<Ownership>> later) {
         boolean isLast = later.isEmpty();
-        if (certainty == Certainty.PROVEN) {
-            boolean hasOtherExecution = predecessors.contains(owner.executor())
-                    || later.stream()
-                            .anyMatch(other -> other.getFirst().executor().equals(owner.executor()));
-            return !isLast && owner.isFromOutbox() && !hasOtherExecution ? timeouts.recoveryNs() : timeouts.stallNs();
-        }
-        return isLast ? timeouts.recoveryNs() : TimeRange.INFINITY_NS;
+        long slowLimitNs = isLast ? timeouts.recoveryNs() : TimeRange.INFINITY_NS;
+        return switch (search) {
+            case STRICT ->
+                !isLast && owner.isFromOutbox() && !hasOtherExecution(owner.executor(), later)
+                        ? timeouts.recoveryNs()
+                        : timeouts.stallNs();
+            case POSSIBLE_LOSSES -> owner.isSentByAnother() ? slowLimitNs : timeouts.getSettlementNs() / 2;
+            case SLOW_EXECUTIONS -> slowLimitNs;
+        };
+    }
+
+    private boolean hasOtherExecution(Sender executor, List<List<Ownership>> later) {
+        return predecessors.contains(executor)
+                || later.stream().anyMatch(other -> other.getFirst().executor().equals(executor));
     }
 
     /** A crashed service grants no claim, and a paused host gets only those for which it was already waiting. */
@@ -189,7 +199,7 @@ final class LossMatcher {
                 .flatMap(rule -> rule.streamLosses(handover))
                 .filter(loss -> loss.timeNs() <= limitNs && isAdmitted.test(loss.type()))
                 .filter(loss -> losses.stream().noneMatch(loss::isUsedUpBy))
-                .filter(loss -> certainty == Certainty.POSSIBLE || followsPromptly(owner, loss))
+                .filter(loss -> search != Search.STRICT || followsPromptly(owner, loss))
                 .toList();
     }
 

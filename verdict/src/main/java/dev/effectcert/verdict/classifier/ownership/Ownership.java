@@ -52,6 +52,10 @@ record Ownership(
                 && (attempt.sender().host() != executor.host() || hadWorkflow);
     }
 
+    boolean isSentByAnother() {
+        return start.event() instanceof Attempt attempt && !attempt.sender().equals(executor);
+    }
+
     /** Returns whether both executors won dispatched claims that were in progress together. */
     boolean racedWith(Ownership other) {
         return agent == other.agent
@@ -89,17 +93,35 @@ record Ownership(
         return Math.min(completionNs, Math.max(dependentNs, findHealthyPeriodEndNs(timeouts.getSettlementNs())));
     }
 
-    /** Returns how long the executor was undisturbed between {@code fromNs} and the execution's start. */
-    long measureLatenessNs(long fromNs) {
-        // A hold at the gate before the start belongs to another execution.
-        return listHealthyPeriods(fromNs, startNs, disturbances.stream().filter(hold -> hold.kind() != Kind.GATE_HOLD))
-                .stream()
+    /**
+     * Returns how long nothing blocked the executor between {@code fromNs} and the execution's start. Short waits only
+     * slow it, and so does a stall of its agent unless that delayed the record of the start.
+     */
+    long measureRunnableNs(long fromNs, boolean mayAgentDelayStart) {
+        return measureHealthyNs(fromNs, disturbances.stream().filter(cause -> switch (cause.kind()) {
+            case EXIT,
+                    SERVICE_OUTAGE,
+                    PAUSE,
+                    WITNESS_PARTITION,
+                    LINK_PARTITION,
+                    CLAIM_HOLD,
+                    LONG_SERVICE_DELAY,
+                    UNMEASURED_SERVICE -> true;
+            case STALL -> cause.sender() != null || mayAgentDelayStart;
+            default -> false;
+        }));
+    }
+
+    private long measureHealthyNs(long fromNs, Stream<Disturbance> causes) {
+        return listHealthyPeriods(fromNs, startNs, causes).stream()
                 .mapToLong(TimeRange::getLengthNs)
                 .sum();
     }
 
     boolean startsPromptlyAfter(long timeNs, EngineTimeouts timeouts) {
-        return measureLatenessNs(timeNs) <= timeouts.getSettlementNs() / 2;
+        // A hold at the gate before the start belongs to another execution.
+        return measureHealthyNs(timeNs, disturbances.stream().filter(hold -> hold.kind() != Kind.GATE_HOLD))
+                <= timeouts.getSettlementNs() / 2;
     }
 
     private static List<TimeRange> listHealthyPeriods(long fromNs, long toNs, Stream<Disturbance> causes) {

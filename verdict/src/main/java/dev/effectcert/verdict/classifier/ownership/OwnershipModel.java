@@ -21,16 +21,16 @@ public final class OwnershipModel {
     }
 
     /** Returns a distinct, earlier loss of an admitted type for each repeat of {@code step}, if there is such a match. */
-    public Optional<List<Loss>> matchRepeats(StepRecords step, Certainty certainty, Predicate<Loss.Type> isAdmitted) {
-        return new LossMatcher(history.clocks(), timeouts, certainty, isAdmitted)
-                .matchRepeats(
-                        new OwnershipBuilder(history, step, timeouts, certainty).listExecutions(relaysDeliveries));
+    public Optional<List<Loss>> matchRepeats(StepRecords step, Search search, Predicate<Loss.Type> isAdmitted) {
+        return new LossMatcher(history.clocks(), timeouts, search, isAdmitted)
+                .matchRepeats(new OwnershipBuilder(history, step, timeouts, search.getCertainty())
+                        .listExecutions(relaysDeliveries));
     }
 
     /** Returns whether an executor of {@code step} was lost after {@code opening} and before {@code end}. */
-    public boolean matchAbandonment(StepRecords step, Recorded<?> opening, Recorded<?> end, Certainty certainty) {
-        return new LossMatcher(history.clocks(), timeouts, certainty, _ -> true)
-                .matchAbandonment(
-                        new OwnershipBuilder(history, step, timeouts, certainty).listAbandoners(opening, end));
+    public boolean matchAbandonment(StepRecords step, Recorded<?> opening, Recorded<?> end, Search search) {
+        return new LossMatcher(history.clocks(), timeouts, search, _ -> true)
+                .matchAbandonment(new OwnershipBuilder(history, step, timeouts, search.getCertainty())
+                        .listAbandoners(opening, end));
     }
 }
