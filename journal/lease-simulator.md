@@ -86,6 +86,16 @@ The simulator was wrong four times:
 The last two are the only exemptions that were added after the judge had run. Twice the rules were made stricter, which
 found 545 and 2582. Seeds 100,001 to 200,000 were first run after the last change to the judge, and gave no wrong verdict.
 
+## After the outbox of a first step
+
+Seeds 200,001 to 300,000 were first run after the judge had learned to expect a slow outbox for a first step, and gave four wrong verdicts.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 229823, 254561 | The judge excused a late rerun by the host that was given the workflow, although other hosts had owned the step before it | The judge: a submission explains only the first claim |
+| 266339 | That host crashed, and its next incarnation ran the step after completion. The correct `effectively-once-local-outbox` leaves the same records | The oracle: its outbox exemption covers a first step |
+| 216478 | The oracle found a visible violation where its own store had none: two grants to long polls were answered late | The oracle: a late grant also counts between two executions |
+
 ## What remains
 
 - Violations that are not visible often pass, because a confirmed fault hit the same owner. Only an experiment with one fault

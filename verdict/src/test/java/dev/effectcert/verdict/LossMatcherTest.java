@@ -3,6 +3,7 @@ package dev.effectcert.verdict;
 import static dev.effectcert.plan.Fault.Kind.CRASH;
 import static dev.effectcert.plan.Fault.Kind.LOST_REPLY;
 import static dev.effectcert.plan.Fault.Kind.PAUSE;
+import static dev.effectcert.plan.Fault.Kind.STOP;
 import static dev.effectcert.plan.Partition.Target.WITNESS;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
@@ -146,6 +147,8 @@ class LossMatcherTest {
                 .completeWorkflow(2200)
                 .sendEffect(RESTARTED_A, "first", 3500)
                 .assertRepeat(expected);
+        // Another host had the step first, so the submission does not show that A claimed it.
+        script.sendEffect(C, "earlier", 5).injectFault(STOP, C, 6, 9000).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test

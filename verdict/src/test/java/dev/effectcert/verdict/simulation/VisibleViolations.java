@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -115,6 +116,7 @@ final class VisibleViolations {
         boolean sentAfterSuccessor = predecessor.timeNs() > successor.timeNs() + MARGIN_NS;
         long endNs = Math.min(Math.min(successor.timeNs(), completionNs), findSettlementNs(predecessor));
         return mayTimeOut(endNs)
+                || mayBeLateGrant(owner, predecessor.timeNs(), endNs)
                 || streamIncidents(endNs)
                         .filter(incident -> !(sentAfterSuccessor && incident.isStopOf(owner)))
                         .anyMatch(incident -> incident.touchesHost(owner));
@@ -151,14 +153,14 @@ final class VisibleViolations {
         long undisturbedSinceNs = beginNs - context.getStallThresholdNs() - MARGIN_NS;
         return undisturbedSinceNs > completionNs
                 && !mayBeFromOutbox(execution)
-                && !mayBeLateGrant(execution.event().sender(), beginNs)
+                && !mayBeLateGrant(execution.event().sender(), beginNs, completionNs)
                 && streamIncidents(beginNs)
                         .noneMatch(incident -> incident.endNs() >= undisturbedSinceNs
                                 && incident.touchesHost(execution.event().sender()));
     }
 
-    /** The store may have granted the step to a long poll a lease before the completion, and delayed the reply. */
-    private boolean mayBeLateGrant(Sender sender, long beginNs) {
+    /** The store may have granted the step to a long poll a lease before {@code endNs}, and delayed the reply. */
+    private boolean mayBeLateGrant(Sender sender, long beginNs, long endNs) {
         return context.log()
                 .streamEntries(ServiceDelayed.class)
                 .filter(wait -> wait.event().sender().equals(sender)
@@ -166,22 +168,37 @@ final class VisibleViolations {
                         && wait.timeNs() >= beginNs - MARGIN_NS)
                 .anyMatch(wait ->
                         Math.max(claimableNs, wait.timeNs() - wait.event().longestWaitNs()) + design.takeoverTimeoutNs()
-                                <= completionNs);
+                                <= endNs);
     }
 
-    /** An earlier incarnation of the sender sent the previous step, and may have saved this one before it exited. */
+    /** An earlier incarnation of the sender had the workflow, and may have saved this one before it exited. */
     private boolean mayBeFromOutbox(Entry<Attempt> execution) {
         Sender sender = execution.event().sender();
         return !context.plan().isGated(step)
-                && Steps.listDependencies(context.plan(), step).stream()
-                        .flatMap(this::streamAttempts)
-                        .map(attempt -> attempt.event().sender())
+                && streamWorkflowHolders(sender)
                         .filter(earlier ->
                                 earlier.host() == sender.host() && earlier.incarnation() < sender.incarnation())
                         .filter(earlier -> streamAttempts(step)
                                 .noneMatch(attempt -> attempt.event().sender().equals(earlier)))
                         .anyMatch(earlier -> streamIncidents(completionNs)
                                 .anyMatch(exit -> exit.isExit() && earlier.equals(exit.sender())));
+    }
+
+    /** Streams who sent the previous step or, for a first step, the incarnations of {@code sender} if it was given the workflow. */
+    private Stream<Sender> streamWorkflowHolders(Sender sender) {
+        PlannedWorkflow workflow = context.plan().getWorkflowOfStep(step);
+        if (step != workflow.firstStep()) {
+            return Steps.listDependencies(context.plan(), step).stream()
+                    .flatMap(this::streamAttempts)
+                    .map(attempt -> attempt.event().sender());
+        }
+        return context.log()
+                .streamEntries(WorkflowSubmitted.class)
+                .filter(entry -> entry.event().workflow() == workflow.index())
+                .limit(1)
+                .filter(entry -> entry.event().host() == sender.host())
+                .flatMap(_ -> IntStream.range(1, sender.incarnation())
+                        .mapToObj(incarnation -> new Sender(sender.host(), incarnation)));
     }
 
     private boolean hasTooFewLosses(List<Entry<Attempt>> executions) {

@@ -141,18 +141,18 @@ final class LossMatcher {
         boolean isLast = later.isEmpty();
         long slowLimitNs = isLast ? timeouts.recoveryNs() : TimeRange.INFINITY_NS;
         return switch (search) {
-            case STRICT ->
-                !isLast && owner.isFromOutbox() && !hasOtherExecution(owner.executor(), later)
-                        ? timeouts.recoveryNs()
-                        : timeouts.stallNs();
+            case STRICT -> !isLast && mayHaveWaitedInOutbox(owner, later) ? timeouts.recoveryNs() : timeouts.stallNs();
             case POSSIBLE_LOSSES -> owner.isSentByAnother() ? slowLimitNs : timeouts.getSettlementNs() / 2;
             case SLOW_EXECUTIONS -> slowLimitNs;
         };
     }
 
-    private boolean hasOtherExecution(Sender executor, List<List<Ownership>> later) {
-        return predecessors.contains(executor)
-                || later.stream().anyMatch(other -> other.getFirst().executor().equals(executor));
+    /** Being given a workflow explains only the first claim of its first step. */
+    private boolean mayHaveWaitedInOutbox(Ownership owner, List<List<Ownership>> later) {
+        return owner.isFromOutbox()
+                && (predecessors.isEmpty() || !owner.wasGivenWorkflow())
+                && !predecessors.contains(owner.executor())
+                && later.stream().noneMatch(other -> other.getFirst().executor().equals(owner.executor()));
     }
 
     /** A crashed service grants no claim, and a paused host gets only those for which it was already waiting. */

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *     startNs}; otherwise {@code earliestClaimNs}
  * @param workflowLeaseNs if the executor may have held a lease on the workflow since an earlier step, the earliest
  *     start of that lease; otherwise infinity
- * @param hadWorkflow whether the executor sent the previous step, or its host was given the workflow of a first step
+ * @param wasGivenWorkflow whether this is a first step, and its workflow was submitted to the executor's host
  * @param exitNs the executor was gone by this time
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began
@@ -34,7 +34,7 @@ record Ownership(
         long earliestClaimNs,
         long dependencyNs,
         long workflowLeaseNs,
-        boolean hadWorkflow,
+        boolean wasGivenWorkflow,
         long exitNs,
         long completionNs,
         long dependentNs,
@@ -49,7 +49,9 @@ record Ownership(
     boolean isFromOutbox() {
         return start.event() instanceof Attempt attempt
                 && !attempt.sender().equals(executor)
-                && (attempt.sender().host() != executor.host() || hadWorkflow);
+                && (attempt.sender().host() != executor.host()
+                        || workflowLeaseNs < TimeRange.INFINITY_NS
+                        || wasGivenWorkflow);
     }
 
     boolean isSentByAnother() {

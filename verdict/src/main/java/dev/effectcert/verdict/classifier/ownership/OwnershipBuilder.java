@@ -181,7 +181,7 @@ final class OwnershipBuilder {
                 claimNs,
                 dependencyNs.orElse(claimNs),
                 workflowLeaseNs,
-                dependencyNs.isPresent() || wasGivenWorkflow,
+                wasGivenWorkflow,
                 lifetime.maxNs(),
                 selectFirstDeadlineNs(history.log().findCompletion(workflow).stream(), agent),
                 selectFirstDeadlineNs(step.getDependentStarts().stream(), agent),
