@@ -93,7 +93,7 @@ Seeds 200,001 to 300,000 were first run after the judge had learned to expect a 
 | Seed | Cause | Change |
 |---|---|---|
 | 229823, 254561 | The judge excused a late rerun by the host that was given the workflow, although other hosts had owned the step before it | The judge: a submission explains only the first claim |
-| 266339 | That host crashed, and its next incarnation ran the step after completion. The correct `effectively-once-local-outbox` leaves the same records | The oracle: its outbox exemption covers a first step |
+| 266339 | The same, for a step that was dispatched to another host. I first took this for the correct outbox's records and exempted it in the oracle, which was wrong | The judge: a submission explains no claim that awaits a dispatch |
 | 216478 | The oracle found a visible violation where its own store had none: two grants to long polls were answered late | The oracle: a late grant also counts between two executions |
 
 ## What remains

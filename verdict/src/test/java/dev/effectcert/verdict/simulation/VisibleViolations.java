@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -171,34 +170,19 @@ final class VisibleViolations {
                                 <= endNs);
     }
 
-    /** An earlier incarnation of the sender had the workflow, and may have saved this one before it exited. */
+    /** An earlier incarnation of the sender sent the previous step, and may have saved this one before it exited. */
     private boolean mayBeFromOutbox(Entry<Attempt> execution) {
         Sender sender = execution.event().sender();
         return !context.plan().isGated(step)
-                && streamWorkflowHolders(sender)
+                && Steps.listDependencies(context.plan(), step).stream()
+                        .flatMap(this::streamAttempts)
+                        .map(attempt -> attempt.event().sender())
                         .filter(earlier ->
                                 earlier.host() == sender.host() && earlier.incarnation() < sender.incarnation())
                         .filter(earlier -> streamAttempts(step)
                                 .noneMatch(attempt -> attempt.event().sender().equals(earlier)))
                         .anyMatch(earlier -> streamIncidents(completionNs)
                                 .anyMatch(exit -> exit.isExit() && earlier.equals(exit.sender())));
-    }
-
-    /** Streams who sent the previous step or, for a first step, the incarnations of {@code sender} if it was given the workflow. */
-    private Stream<Sender> streamWorkflowHolders(Sender sender) {
-        PlannedWorkflow workflow = context.plan().getWorkflowOfStep(step);
-        if (step != workflow.firstStep()) {
-            return Steps.listDependencies(context.plan(), step).stream()
-                    .flatMap(this::streamAttempts)
-                    .map(attempt -> attempt.event().sender());
-        }
-        return context.log()
-                .streamEntries(WorkflowSubmitted.class)
-                .filter(entry -> entry.event().workflow() == workflow.index())
-                .limit(1)
-                .filter(entry -> entry.event().host() == sender.host())
-                .flatMap(_ -> IntStream.range(1, sender.incarnation())
-                        .mapToObj(incarnation -> new Sender(sender.host(), incarnation)));
     }
 
     private boolean hasTooFewLosses(List<Entry<Attempt>> executions) {

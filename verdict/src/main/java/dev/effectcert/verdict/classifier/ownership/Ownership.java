@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *     startNs}; otherwise {@code earliestClaimNs}
  * @param workflowLeaseNs if the executor may have held a lease on the workflow since an earlier step, the earliest
  *     start of that lease; otherwise infinity
- * @param wasGivenWorkflow whether this is a first step, and its workflow was submitted to the executor's host
+ * @param wasGivenWorkflow whether this is a first step that needs no dispatch, and its workflow was submitted to the executor's host
  * @param exitNs the executor was gone by this time
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began

@@ -169,6 +169,7 @@ final class OwnershipBuilder {
                 .map(submission -> selectStartNs(submission, agent))
                 .orElse(TimeRange.INFINITY_NS);
         boolean wasGivenWorkflow = step.getStep() == workflow.firstStep()
+                && !workflow.awaitsDispatch()
                 && history.log()
                         .findSubmission(workflow)
                         .filter(submission -> submission.event().host() == executor.host())
