@@ -96,6 +96,15 @@ Seeds 200,001 to 300,000 were first run after the judge had learned to expect a 
 | 266339 | The same, for a step that was dispatched to another host. I first took this for the correct outbox's records and exempted it in the oracle, which was wrong | The judge: a submission explains no claim that awaits a dispatch |
 | 216478 | The oracle found a visible violation where its own store had none: two grants to long polls were answered late | The oracle: a late grant also counts between two executions |
 
+Seeds 300,001 to 400,000 then gave two more.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 307710 | An owner ran the body again during an outage and exited, and a stalled agent read that attempt 4 s later. The judge dated its claim after the outage, and failed it | The judge: a rerun by the owner may need no claim |
+| 394379 | A late grant again, in the oracle's third rule | The oracle |
+
+Each fresh 100,000 seeds have so far found a few histories like these, so the rate of wrong verdicts on unseen histories is nearer 1 in 100,000 than 0.
+
 ## What remains
 
 - Violations that are not visible often pass, because a confirmed fault hit the same owner. Only an experiment with one fault

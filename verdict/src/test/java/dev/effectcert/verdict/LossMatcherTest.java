@@ -152,6 +152,21 @@ class LossMatcherTest {
     }
 
     @Test
+    void shouldNotExpectASlowOutboxOfAHostThatWasNeverDispatched() {
+        var script = scriptScenario();
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
+        script.history.removeEvents(WorkflowSubmitted.class, submission -> submission.workflow() == workflow);
+        script.addEvent(0, new WorkflowSubmitted(workflow, A.host()))
+                .injectFault(CRASH, A, 20, 2000)
+                .addEvent(25, new HostExited(A, 137, true))
+                .addEvent(1900, new HostStarting(RESTARTED_A))
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .sendEffect(RESTARTED_A, "first", 3500)
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @Test
     void shouldBlockIfTheSavedDeliveryCanHavePrecededItsDependency() {
         var script = restartOwner(scriptStep()).sendNeighbor(-1, B, 2090);
         script.assertRepeat(UNJUSTIFIED_REPEAT);

@@ -15,8 +15,11 @@ import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.RepeatScripts.scriptWithoutTakeover;
 
+import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Guarantee;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +69,18 @@ class StoreLinkRulesTest {
                 .sendEffect(A, "second", 300)
                 .sendEffect(A, "third", 600)
                 .assertRepeat(AVOIDABLE_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, UNDETERMINED_REPEAT", "2, UNJUSTIFIED_REPEAT"})
+    void shouldNotRuleOutARerunInAnOutageWhoseAttemptWasReadLate(int rerunHost, Reason expected) {
+        var rerunner = new Sender(rerunHost, 1);
+        scriptRepeat(9000)
+                .crashServices(20, 8900)
+                .addEvent(600, new HostExited(rerunner, 137, false))
+                .addEvent(4700, new AgentStalled(4_600_000_000L))
+                .sendEffect(rerunner, "third", 4700)
+                .assertRepeat(expected);
     }
 
     @Test

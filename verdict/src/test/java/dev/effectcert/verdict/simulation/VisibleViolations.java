@@ -193,6 +193,8 @@ final class VisibleViolations {
                                 incident.touchesHost(execution.event().sender())))
                 .toList();
         return !mayTimeOut(endNs)
+                && executions.stream()
+                        .noneMatch(execution -> mayBeLateGrant(execution.event().sender(), execution.timeNs(), endNs))
                 && losses.stream().allMatch(Incident::isExit)
                 && losses.stream().map(Incident::sender).distinct().count() < executions.size() - 1;
     }

@@ -28,7 +28,10 @@ final class BrokenLinkRule implements LossRule {
         Stream<Loss> failedWrites = handover.owner().attemptTimesNs().stream()
                 .filter(period::containsTime)
                 .map(sentNs -> Loss.createRecurring(Loss.Type.SERVICE_CRASH, Math.max(sentNs, timeNs), cause));
+        // The owner itself needs no claim to run the body again, and its attempt may be read only much later.
+        boolean needsClaim = handover.certainty() == Certainty.PROVEN
+                || !handover.owner().executor().equals(handover.successor());
         return Stream.concat(Stream.of(Loss.createSingleUse(Loss.Type.SERVICE_CRASH, timeNs, cause)), failedWrites)
-                .map(loss -> loss.withNextClaim(period.maxNs()));
+                .map(loss -> needsClaim ? loss.withNextClaim(period.maxNs()) : loss);
     }
 }
