@@ -167,6 +167,18 @@ class LeaseExpiryRuleTest {
                 .assertRepeat(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, UNDETERMINED_REPEAT", "1000, UNJUSTIFIED_REPEAT"})
+    void shouldNotFailAGrantWhoseReplyCameLongAfterCompletion(long pollStartMs, Reason expected) {
+        scriptStep()
+                .delayService(C, "poll", SEAL_MS - 6001, SEAL_MS - 1, 6000)
+                .delayService(A, "poll", pollStartMs, 3200, 3200 - pollStartMs)
+                .sendEffect(B, "second", 2000)
+                .completeWorkflow(2100)
+                .sendEffect(A, "first", 3210)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldFailADisplacedOwnerThatStartsAnotherStep() {
         // The step became claimable during the pause. Its successor ran it just before the pause ended.

@@ -149,6 +149,7 @@ class LossMatcherTest {
                 .assertRepeat(expected);
         // Another host had the step first, so the submission does not show that A claimed it.
         script.sendEffect(C, "earlier", 5).injectFault(STOP, C, 6, 9000).assertRepeat(UNDETERMINED_REPEAT);
+        script.completeWorkflow(6000).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test

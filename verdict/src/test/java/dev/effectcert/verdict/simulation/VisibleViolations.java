@@ -165,9 +165,12 @@ final class VisibleViolations {
                 .filter(wait -> wait.event().sender().equals(sender)
                         && wait.timeNs() <= beginNs
                         && wait.timeNs() >= beginNs - MARGIN_NS)
-                .anyMatch(wait ->
-                        Math.max(claimableNs, wait.timeNs() - wait.event().longestWaitNs()) + design.takeoverTimeoutNs()
-                                <= endNs);
+                .anyMatch(wait -> {
+                    long grantNs =
+                            Math.max(claimableNs, wait.timeNs() - wait.event().longestWaitNs());
+                    return wait.timeNs() - grantNs >= design.takeoverTimeoutNs() / 2
+                            && grantNs + design.takeoverTimeoutNs() <= endNs;
+                });
     }
 
     /** An earlier incarnation of the sender sent the previous step, and may have saved this one before it exited. */

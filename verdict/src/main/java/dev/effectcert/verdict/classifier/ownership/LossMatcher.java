@@ -128,8 +128,7 @@ final class LossMatcher {
     private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
         long claimNs = adjustClaimNs(owner, earliestClaimNs);
         return owner.earliestClaimNs() <= owner.completionNs()
-                && owner.measureRunnableNs(owner.completionNs(), search != Search.STRICT)
-                        <= getLatenessLimitNs(owner, later)
+                && owner.measureLatenessNs(search, timeouts) <= getLatenessLimitNs(owner, later)
                 && (later.isEmpty() || extendOrder(new Predecessor(owner, claimNs), later));
     }
 
@@ -148,9 +147,12 @@ final class LossMatcher {
     }
 
     /** Being given a workflow explains only the first claim of its first step. */
+    private boolean isFromOutbox(Ownership owner) {
+        return owner.isFromOutbox() && (losses.isEmpty() || !owner.wasGivenWorkflow());
+    }
+
     private boolean mayHaveWaitedInOutbox(Ownership owner, List<List<Ownership>> later) {
-        return owner.isFromOutbox()
-                && (predecessors.isEmpty() || !owner.wasGivenWorkflow())
+        return isFromOutbox(owner)
                 && !predecessors.contains(owner.executor())
                 && later.stream().noneMatch(other -> other.getFirst().executor().equals(owner.executor()));
     }
@@ -207,7 +209,7 @@ final class LossMatcher {
     private boolean followsPromptly(Ownership owner, Loss loss) {
         return loss.type() == Loss.Type.STEP_TIMEOUT
                 || owner.attemptTimesNs().isEmpty()
-                || owner.isFromOutbox()
+                || isFromOutbox(owner)
                 || owner.startsPromptlyAfter(loss.timeNs(), timeouts);
     }
 }

@@ -96,11 +96,11 @@ record Ownership(
     }
 
     /**
-     * Returns how long nothing blocked the executor between {@code fromNs} and the execution's start. Short waits only
-     * slow it, and so does a stall of its agent unless that delayed the record of the start.
+     * Returns how long nothing blocked the executor between the workflow's completion and the execution's start. Short
+     * waits only slow it. A stall of its agent, or a long poll whose grant was answered late, may have blocked it.
      */
-    long measureRunnableNs(long fromNs, boolean mayAgentDelayStart) {
-        return measureHealthyNs(fromNs, disturbances.stream().filter(cause -> switch (cause.kind()) {
+    long measureLatenessNs(Search search, EngineTimeouts timeouts) {
+        Stream<Disturbance> blocks = disturbances.stream().filter(cause -> switch (cause.kind()) {
             case EXIT,
                     SERVICE_OUTAGE,
                     PAUSE,
@@ -109,9 +109,13 @@ record Ownership(
                     CLAIM_HOLD,
                     LONG_SERVICE_DELAY,
                     UNMEASURED_SERVICE -> true;
-            case STALL -> cause.sender() != null || mayAgentDelayStart;
+            case STALL -> cause.sender() != null || search != Search.STRICT;
             default -> false;
-        }));
+        });
+        Stream<Disturbance> lateGrants = longPolls.stream()
+                .filter(poll -> search != Search.STRICT
+                        && Math.max(earliestClaimNs, poll.period().minNs()) + timeouts.takeoverNs() <= completionNs);
+        return measureHealthyNs(completionNs, Stream.concat(blocks, lateGrants));
     }
 
     private long measureHealthyNs(long fromNs, Stream<Disturbance> causes) {
