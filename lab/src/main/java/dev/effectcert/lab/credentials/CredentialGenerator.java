@@ -24,6 +24,9 @@ public final class CredentialGenerator {
         new FieldChecks(lab.path().toString())
                 .require(!lab.config().coordinators().isEmpty(), "coordinators", "must have at least one entry");
         CredentialFiles files = new CredentialFiles(lab);
+        if (lab.config().tls()) {
+            validateKeyPairs(files);
+        }
         if (Files.notExists(files.getFile(CredentialFiles.INTERNAL_TOKEN))) {
             files.writeInternalToken(Credentials.generateRandom().token());
         }
@@ -32,6 +35,35 @@ public final class CredentialGenerator {
                 files.getFile(CredentialFiles.PUBLIC_KEY),
                 signingKey.getVerificationKey().encodePem());
         writeClientFiles(files, lab.config().tls() ? issueCertificates(files) : null);
+    }
+
+    /** Refuses, before any file is written, a state in which a key would be overwritten or a node could not start. */
+    private static void validateKeyPairs(CredentialFiles files) {
+        Path authorityCertificate = files.getFile(CredentialFiles.AUTHORITY_CERTIFICATE);
+        Path authorityKey = files.getFile(CredentialFiles.AUTHORITY_KEY);
+        String authorityRemedy = "delete ca.crt, ca.key and nodes/ to replace the authority and every certificate";
+        requireCounterpart(files, authorityKey, authorityCertificate, authorityRemedy);
+        for (NodeConfig node : files.lab().config().listNodes()) {
+            Path certificate = files.getFile(CredentialFiles.getCertificateName(node));
+            Path key = files.getFile(CredentialFiles.getKeyName(node));
+            String nodeRemedy = "delete both files to issue a new certificate for " + node.name();
+            requireCounterpart(files, key, certificate, nodeRemedy);
+            requireCounterpart(files, certificate, key, nodeRemedy);
+            requireCounterpart(files, certificate, authorityCertificate, authorityRemedy);
+            // The authority's key may be kept offline while no certificate has to be issued.
+            if (Files.notExists(certificate)) {
+                requireCounterpart(files, authorityCertificate, authorityKey, authorityRemedy);
+            }
+        }
+    }
+
+    private static void requireCounterpart(CredentialFiles files, Path file, Path counterpart, String remedy) {
+        new FieldChecks(files.lab().path().toString())
+                .require(
+                        !Files.exists(file) || Files.exists(counterpart),
+                        "credentialsDirectory",
+                        counterpart + " is missing, but " + file + " exists. Nothing was changed."
+                                + " Restore the missing file, or " + remedy);
     }
 
     /** Returns the authority's certificate as PEM. */
