@@ -11,9 +11,11 @@ import dev.effectcert.lab.api.RunQuery;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ArchiveExtractor;
+import dev.effectcert.lab.archive.BuildSecrets;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -44,10 +46,12 @@ public final class LabClient implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final ApiConnection connection;
+    private final String token;
 
     /** A call is repeated for {@code retryTimeout} while no coordinator is active. */
     public LabClient(ClientConfig config, Duration retryTimeout) {
         connection = new ApiConnection(config, retryTimeout);
+        token = config.token();
     }
 
     public LabStatus getLab() throws IOException, InterruptedException {
@@ -61,11 +65,13 @@ public final class LabClient implements AutoCloseable {
                 Build.class);
     }
 
-    /** Uploads {@code manifestFile} and the files that it lists. */
+    /** Uploads {@code manifestFile} and the files that it lists, unless {@link BuildSecrets} refuses one. */
     public Build uploadBuild(Path manifestFile) throws IOException, InterruptedException {
+        Manifest manifest = Manifests.load(manifestFile);
+        BuildSecrets.requireNoSecrets(manifestFile, manifest.files(), token);
         Path archive = Files.createTempFile("effectcert-build", ".zip");
         try {
-            ZipWriter.writeBuild(manifestFile, Manifests.load(manifestFile), "", archive);
+            ZipWriter.writeBuild(manifestFile, manifest, "", archive);
             return uploadArchive(archive, manifestFile.getFileName().toString());
         } finally {
             Files.delete(archive);
