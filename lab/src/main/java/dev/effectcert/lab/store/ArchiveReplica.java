@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,10 +56,11 @@ public final class ArchiveReplica implements AutoCloseable {
     private final PeriodicTask scrubber;
 
     public ArchiveReplica(JsonServer server, Path directory) throws IOException {
-        this.directory = Files.createDirectories(directory);
+        this.directory = createPrivateDirectory(directory);
         FileSync.syncPath(directory.resolve(".."));
         uploadDirectory = directory.resolve("uploads");
         ScratchDirectory.deleteIfExists(uploadDirectory);
+        createPrivateDirectory(uploadDirectory);
         server.addRoute(
                 GET_SIZE,
                 digest ->
@@ -91,6 +93,12 @@ public final class ArchiveReplica implements AutoCloseable {
         scrubber.close();
     }
 
+    /** Also restricts an existing {@code directory}, whose archives may be world-readable. */
+    private static Path createPrivateDirectory(Path directory) throws IOException {
+        return Files.setPosixFilePermissions(
+                Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+    }
+
     private void receiveArchive(HttpCall call) throws IOException {
         String digest = call.getPathParameter("digest");
         Path file = getFile(digest);
@@ -100,6 +108,7 @@ public final class ArchiveReplica implements AutoCloseable {
             if (!Sha256.digestFile(upload).equals(digest)) {
                 throw new HttpStatusException(422, "the content does not have the digest " + digest);
             }
+            Files.setPosixFilePermissions(upload, PosixFilePermissions.fromString("rw-------"));
             FileSync.replaceFile(upload, file);
             verifiedDigests.add(digest);
             Files.deleteIfExists(getCorruptFile(digest));

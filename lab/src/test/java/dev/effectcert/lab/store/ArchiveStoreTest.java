@@ -12,6 +12,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -123,6 +124,29 @@ class ArchiveStoreTest {
         assertThat(digests)
                 .allSatisfy(digest -> assertThat(getCopy(0, digest)).hasSameBinaryContentAs(getCopy(1, digest)));
         assertThat(directory.resolve("replica-0")).isDirectoryNotContaining("glob:**.corrupt");
+    }
+
+    @Test
+    void shouldRestrictArchivesToTheOwner() throws Exception {
+        Path copy = getCopy(0, storeOnAllReplicas());
+
+        assertThat(readPermissions(copy)).isEqualTo("rw-------");
+        assertThat(readPermissions(directory.resolve("replica-0"))).isEqualTo("rwx------");
+        assertThat(readPermissions(directory.resolve("replica-0/uploads"))).isEqualTo("rwx------");
+    }
+
+    @Test
+    void shouldRestrictExistingDirectoryToTheOwner() throws Exception {
+        Path existing = Files.createDirectory(directory.resolve("existing"));
+        Files.setPosixFilePermissions(existing, PosixFilePermissions.fromString("rwxr-xr-x"));
+        replicas.add(new ArchiveReplica(
+                new JsonServer(vertx, Credentials.generateRandom(), Address.ofLoopback(0)), existing));
+
+        assertThat(readPermissions(existing)).isEqualTo("rwx------");
+    }
+
+    private static String readPermissions(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
     }
 
     private String storeOnAllReplicas() throws Exception {
