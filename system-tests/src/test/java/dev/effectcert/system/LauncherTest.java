@@ -2,6 +2,7 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,9 +10,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LauncherTest {
     private static final String LAUNCHER = CommandProcess.LAUNCHER.toString();
+    private static final String MANIFEST = """
+            name: prints-environment
+            guarantee: exactly-once
+            files: [.]
+            timings: {recoveryDeadline: 2s, ackTimeout: 1s, redeliveryHorizon: 2s}
+            host:
+              command: [sh, -c, "printenv PASSWORD | od -An -tx1; exit 7"]
+              environment: {PASSWORD: pässword}
+            """;
 
     @TempDir
     Path directory;
@@ -25,6 +36,21 @@ class LauncherTest {
         try (CommandProcess run = new CommandProcess(directory, command)) {
             run.assertExitCode(3);
             assertThat(run.readStderr()).contains(expectedMessage);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LANG=", "LANG=C", "LC_ALL=C", "LC_TIME=xx_XX.UTF-8"})
+    void shouldUseUtf8InAnyLocale(String localeVariable) throws Exception {
+        Path build = Files.createDirectory(directory.resolve("build"));
+        Files.writeString(build.resolve("engine.yaml"), MANIFEST);
+        // The URI gives the name's bytes, whatever the locale of this JVM.
+        Files.createFile(Path.of(URI.create(build.toUri() + "caf%C3%A9.txt")));
+        List<String> command = List.of(localeVariable, LAUNCHER, "run", "--engine=build", "--profile=quick");
+
+        try (CommandProcess run = new CommandProcess(directory, command)) {
+            run.assertExitCode(2);
+            assertThat(run.readStdout()).contains("70 c3 a4 73 73 77 6f 72 64");
         }
     }
 
