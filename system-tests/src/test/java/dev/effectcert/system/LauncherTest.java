@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +52,20 @@ class LauncherTest {
         try (CommandProcess run = new CommandProcess(directory, command)) {
             run.assertExitCode(2);
             assertThat(run.readStdout()).contains("70 c3 a4 73 73 77 6f 72 64");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--engine=~/build", "--engine ~/build", "--engine=~/build --profile=~/small.yaml"})
+    void shouldExpandLeadingTilde(String options) throws Exception {
+        Path home = directory.resolve("home & away");
+        Files.writeString(Files.createDirectories(home.resolve("build")).resolve("engine.yaml"), MANIFEST);
+        Files.writeString(home.resolve("small.yaml"), "extends: quick");
+        List<String> command = new ArrayList<>(List.of("HOME=" + home, LAUNCHER, "plan"));
+        command.addAll(List.of(options.split(" ")));
+
+        try (CommandProcess plan = new CommandProcess(directory, command)) {
+            plan.assertExitCode(0);
         }
     }
 
