@@ -2,10 +2,12 @@ package dev.effectcert.plan;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.protocol.config.YamlFiles;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -24,15 +26,11 @@ public final class Profiles {
     /**
      * Loads a built-in profile by name, or a profile file by path.
      *
-     * @throws dev.effectcert.protocol.InvalidInputException if the profile is missing or invalid
+     * @throws InvalidInputException if the profile is missing or invalid
      */
     public static Profile load(String nameOrPath) {
         String name = nameOrPath.toLowerCase(Locale.ROOT);
-        return bindProfile(
-                nameOrPath,
-                isBuiltIn(name)
-                        ? readBuiltIn(name)
-                        : applyOverrides(nameOrPath, YamlFiles.readTree(Path.of(nameOrPath))));
+        return bindProfile(nameOrPath, isBuiltIn(name) ? readBuiltIn(name) : readProfileFile(nameOrPath));
     }
 
     /** Loads the content of a profile file. Error messages name {@code source}. */
@@ -55,6 +53,15 @@ public final class Profiles {
     private static ObjectNode readBuiltIn(String name) {
         return YamlFiles.readTree(
                 name, () -> Objects.requireNonNull(Profiles.class.getResourceAsStream(name + ".yaml")));
+    }
+
+    private static ObjectNode readProfileFile(String path) {
+        Path file = Path.of(path);
+        if (Files.notExists(file)) {
+            throw new InvalidInputException(path + ": no such file or built-in profile; the built-in profiles are "
+                    + String.join(", ", BUILT_IN_NAMES));
+        }
+        return applyOverrides(path, YamlFiles.readTree(file));
     }
 
     private static ObjectNode applyOverrides(String source, ObjectNode tree) {

@@ -66,6 +66,13 @@ class ProfilesTest {
                 .hasMessageContaining("profile.yaml: " + expectedMessage);
     }
 
+    @Test
+    void shouldListBuiltInProfilesForUnknownName() {
+        assertThatThrownBy(() -> Profiles.load("quik"))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessage("quik: no such file or built-in profile; the built-in profiles are certification, quick");
+    }
+
     private Profile loadText(String yaml) throws IOException {
         return Profiles.load(
                 Files.writeString(directory.resolve("profile.yaml"), yaml).toString());
