@@ -13,6 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
@@ -58,6 +59,14 @@ final class YamlTreeParser {
         try {
             return new Yaml(options).compose(Reader.of(text));
         } catch (MarkedYAMLException e) {
+            // SnakeYAML rejects a tab between tokens too, but its message blames the indentation.
+            Mark mark = e.getProblemMark();
+            if (mark != null && text.startsWith("\t", text.offsetByCodePoints(0, mark.getIndex()))) {
+                throw new YAMLException(
+                        "line %d, column %d: found a tab; use spaces"
+                                .formatted(mark.getLine() + 1, mark.getColumn() + 1),
+                        e);
+            }
             // Text that was copied from a web page has these. They look like spaces, and the parser blames another
             // line.
             int index = text.indexOf(NO_BREAK_SPACE);

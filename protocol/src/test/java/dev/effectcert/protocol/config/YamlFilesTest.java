@@ -95,6 +95,19 @@ class YamlFilesTest {
                 "Line 2 has a no-break space");
     }
 
+    @ParameterizedTest
+    @CsvSource({"'text:\ta', 6", "'text: \ta', 7", "'\ttext: a', 1"})
+    void shouldNameTab(String line, int column) {
+        assertRejected(
+                ("# \uD83D\uDE00\tcomment\r\n" + line).getBytes(StandardCharsets.UTF_8),
+                "line 2, column " + column + ": found a tab; use spaces");
+    }
+
+    @Test
+    void shouldReadTabInFlowMappingAsSpace() throws IOException {
+        assertThat(loadText("first: {text:\ta}")).isEqualTo(loadText("first: {text: a}"));
+    }
+
     @Test
     void shouldRejectInputPastLimits() {
         assertRejected(
