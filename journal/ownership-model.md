@@ -67,7 +67,8 @@ Each kind of loss is one class. The same search runs under two certainties, so a
 - The variant that reruns one completed step passed four full-size runs that had 8 cores each, and was blocked in a fifth. Their agents were
   stalled almost throughout, so every host had an aged lease, and the same stalls excused the 3 s by which the rerun followed the completion. A
   host that passes its health checks is running, so only its own stalls, its faults and long waits now cover that time. Two of the four are
-  now blocked. The other two still pass; I did not trace them to the end, and suspect a host that was stalled throughout.
+  now blocked. The other two still pass: no health check of the hosts concerned succeeded for 5 to 9 s around the repeat, so the records
+  cannot tell them from starved owners. Refusing such stalls as losses would block correct engines on any busy machine, and was not done.
 - The same variant was blocked in 2 of 20 quick runs. The two searches let doubts compound: short waits made a loss possible, and a slow start made the
   time possible. Restricting only aged leases changed nothing, because the search then took the other order. A third search now separates the two
   doubts, and a match that needs both is no match.
