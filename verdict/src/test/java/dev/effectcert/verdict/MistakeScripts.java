@@ -14,8 +14,6 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
-import dev.effectcert.protocol.manifest.Manifest;
-import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
 import java.util.List;
 
@@ -96,21 +94,7 @@ final class MistakeScripts {
 
     /** Declares a {@code stepTimeout} of 3 s. */
     static History createHistoryWithStepTimeout(Duration takeoverTimeout) {
-        Manifest base = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, takeoverTimeout);
-        Timings timings = base.timings();
-        return History.create(new Manifest(
-                base.name(),
-                base.version(),
-                base.guarantee(),
-                base.files(),
-                base.capabilities(),
-                new Timings(
-                        timings.takeoverTimeout(),
-                        timings.recoveryDeadline(),
-                        timings.ackTimeout(),
-                        timings.redeliveryHorizon(),
-                        Duration.ofSeconds(3)),
-                base.host(),
-                base.services()));
+        return History.create(
+                Runs.createManifestWithStepTimeout(Guarantee.EFFECTIVELY_ONCE, takeoverTimeout, Duration.ofSeconds(3)));
     }
 }

@@ -6,7 +6,6 @@ import static dev.effectcert.verdict.History.B;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
-import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
 
 /** Effectively-once steps. Less their tolerance, the takeover timeout is 1960 ms and the ack timeout 980 ms.
@@ -31,22 +30,7 @@ final class RepeatScripts {
     }
 
     private static Manifest createManifest(Duration stepTimeout) {
-        Manifest base = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT);
-        Timings timings = base.timings();
-        return new Manifest(
-                base.name(),
-                base.version(),
-                base.guarantee(),
-                base.files(),
-                base.capabilities(),
-                new Timings(
-                        timings.takeoverTimeout(),
-                        timings.recoveryDeadline(),
-                        timings.ackTimeout(),
-                        timings.redeliveryHorizon(),
-                        stepTimeout),
-                base.host(),
-                base.services());
+        return Runs.createManifestWithStepTimeout(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, stepTimeout);
     }
 
     static StepScript scriptWithoutTakeover() {

@@ -22,6 +22,11 @@ final class Runs {
 
     /** Declares an ack timeout of 1 s, a recovery deadline of 10 s and a horizon of 3 s, which has 2 s of slack. */
     static Manifest createManifest(Guarantee guarantee, Duration takeoverTimeout, Capability... capabilities) {
+        return createManifestWithStepTimeout(guarantee, takeoverTimeout, null, capabilities);
+    }
+
+    static Manifest createManifestWithStepTimeout(
+            Guarantee guarantee, Duration takeoverTimeout, Duration stepTimeout, Capability... capabilities) {
         var startTimeout = Duration.ofMinutes(1);
         return new Manifest(
                 "engine",
@@ -30,7 +35,11 @@ final class Runs {
                 List.of("."),
                 List.of(capabilities),
                 new Timings(
-                        takeoverTimeout, Duration.ofSeconds(10), Duration.ofSeconds(1), Duration.ofSeconds(3), null),
+                        takeoverTimeout,
+                        Duration.ofSeconds(10),
+                        Duration.ofSeconds(1),
+                        Duration.ofSeconds(3),
+                        stepTimeout),
                 new HostSpec(List.of("host"), Map.of(), 4, startTimeout),
                 List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), true, startTimeout)));
     }
