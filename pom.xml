@@ -15,6 +15,10 @@
     <module>transport</module>
     <module>registry</module>
     <module>witness</module>
+    <module>gateway</module>
+    <module>proxy</module>
+    <module>supervisor</module>
+    <module>experiment</module>
     <module>agent</module>
     <module>report</module>
     <module>coordinator</module>
@@ -99,6 +103,38 @@
         <groupId>dev.effectcert</groupId>
         <artifactId>effectcert-witness</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.effectcert</groupId>
+        <artifactId>effectcert-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.effectcert</groupId>
+        <artifactId>effectcert-proxy</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.effectcert</groupId>
+        <artifactId>effectcert-supervisor</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.effectcert</groupId>
+        <artifactId>effectcert-experiment</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.effectcert</groupId>
+        <artifactId>effectcert-evidence</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>dev.effectcert</groupId>
+        <artifactId>effectcert-proxy</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>dev.effectcert</groupId>

@@ -7,16 +7,18 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>effectcert-agent</artifactId>
-  <description>Process supervision, link proxy, race barrier and fault execution.</description>
+  <description>The daemon that runs one part of a run for the coordinator.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.effectcert</groupId>
-      <artifactId>effectcert-witness</artifactId>
+      <artifactId>effectcert-experiment</artifactId>
     </dependency>
     <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
+      <groupId>dev.effectcert</groupId>
+      <artifactId>effectcert-evidence</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>effectcert-witness</artifactId>
-  <description>Replica, quorum writer, gateway, reader and repair.</description>
+  <description>Replica, quorum writer, reader and repair.</description>
 
   <dependencies>
     <dependency>
@@ -17,14 +17,6 @@
     <dependency>
       <groupId>dev.effectcert</groupId>
       <artifactId>effectcert-transport</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.effectcert</groupId>

@@ -1,14 +1,14 @@
 package dev.effectcert.agent;
 
-import dev.effectcert.agent.workload.RunComponents;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.workload.RunComponents;
+import dev.effectcert.gateway.GatewayHooks;
+import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.ClaimEntry;
 import dev.effectcert.protocol.ClaimResult;
-import dev.effectcert.witness.gateway.GatewayHooks;
-import dev.effectcert.witness.gateway.PendingResponse;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

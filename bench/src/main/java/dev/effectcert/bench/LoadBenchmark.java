@@ -1,7 +1,7 @@
 package dev.effectcert.bench;
 
-import dev.effectcert.agent.process.ProcessGroup;
 import dev.effectcert.protocol.config.Durations;
+import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;

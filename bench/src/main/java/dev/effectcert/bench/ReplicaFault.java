@@ -1,7 +1,7 @@
 package dev.effectcert.bench;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.effectcert.agent.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

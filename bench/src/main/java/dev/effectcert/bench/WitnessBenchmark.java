@@ -1,15 +1,15 @@
 package dev.effectcert.bench;
 
-import dev.effectcert.agent.process.ProcessGroup;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.gateway.GatewayConfig;
+import dev.effectcert.gateway.GatewayHooks;
+import dev.effectcert.gateway.HttpGateway;
+import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessTopology;
-import dev.effectcert.witness.gateway.GatewayConfig;
-import dev.effectcert.witness.gateway.GatewayHooks;
-import dev.effectcert.witness.gateway.HttpGateway;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;

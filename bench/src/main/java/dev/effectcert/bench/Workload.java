@@ -1,8 +1,8 @@
 package dev.effectcert.bench;
 
+import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.Effect;
-import dev.effectcert.witness.gateway.StepTokens;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
 import java.util.UUID;

@@ -1,10 +1,10 @@
 package dev.effectcert.cli;
 
-import dev.effectcert.agent.check.ContractCheck;
-import dev.effectcert.agent.check.PartResult;
-import dev.effectcert.agent.engine.RunDirectory;
 import dev.effectcert.cli.terminal.TerminalText;
+import dev.effectcert.experiment.check.ContractCheck;
+import dev.effectcert.experiment.check.PartResult;
 import dev.effectcert.report.text.RunCommands;
+import dev.effectcert.supervisor.engine.RunDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

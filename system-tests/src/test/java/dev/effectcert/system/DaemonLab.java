@@ -1,12 +1,12 @@
 package dev.effectcert.system;
 
-import dev.effectcert.agent.process.PortReservation;
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
@@ -15,8 +15,8 @@ import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
-import dev.effectcert.witness.gateway.StepTokens;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import dev.effectcert.agent.process.PortReservation;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.api.RunRequest;
@@ -18,6 +17,7 @@ import dev.effectcert.report.RunVerifier;
 import dev.effectcert.report.VerificationKey;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.NoResponseException;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientResponse;

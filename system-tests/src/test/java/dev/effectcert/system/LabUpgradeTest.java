@@ -4,7 +4,6 @@ import static dev.effectcert.system.CommandProcess.readVerdict;
 import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.agent.process.PortReservation;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.api.RunQuery;
@@ -13,6 +12,7 @@ import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.plan.migration.Version1Migration;
 import dev.effectcert.report.RunOutput;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;

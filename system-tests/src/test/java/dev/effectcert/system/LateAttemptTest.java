@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.coordinator.Placement;
+import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.protocol.Effect;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.Json;
@@ -11,7 +12,6 @@ import dev.effectcert.protocol.Routes;
 import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
-import dev.effectcert.witness.gateway.StepTokens;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -33,11 +33,15 @@ class ModuleRulesTest {
             transport,   protocol
             registry,    protocol plan evidence transport
             witness,     protocol plan evidence transport
-            agent,       protocol plan evidence transport witness
-            coordinator, protocol plan evidence transport witness agent registry verdict report
-            lab,         protocol plan evidence transport witness agent registry verdict report coordinator
-            bench,       protocol plan evidence transport witness agent verdict
-            cli,         protocol plan evidence transport witness agent registry verdict report coordinator lab bench
+            gateway,     protocol plan evidence transport witness
+            proxy,       protocol plan evidence transport
+            supervisor,  protocol evidence transport
+            experiment,  protocol plan evidence transport witness gateway proxy supervisor
+            agent,       protocol plan evidence transport gateway proxy supervisor experiment
+            coordinator, protocol plan evidence transport witness gateway supervisor experiment agent registry verdict report
+            lab,         protocol plan evidence transport witness gateway supervisor experiment agent registry verdict report coordinator
+            bench,       protocol plan evidence transport witness gateway supervisor experiment agent verdict
+            cli,         protocol plan evidence transport witness gateway supervisor experiment agent registry verdict report coordinator lab bench
             sdk,         protocol
             reference,   protocol sdk
             variants,    protocol sdk reference

@@ -1,10 +1,10 @@
 package dev.effectcert.benchmarks;
 
-import dev.effectcert.agent.process.ProcessGroup;
 import dev.effectcert.bench.BenchmarkException;
 import dev.effectcert.bench.EffectChecker;
 import dev.effectcert.bench.EffectStore;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.transport.Address;
 import io.vertx.core.Context;
 import java.io.IOException;

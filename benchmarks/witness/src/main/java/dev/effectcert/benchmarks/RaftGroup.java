@@ -1,6 +1,6 @@
 package dev.effectcert.benchmarks;
 
-import dev.effectcert.agent.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.witness.rpc.VertxScheduler;

@@ -1,9 +1,9 @@
 package dev.effectcert.benchmarks;
 
-import dev.effectcert.agent.process.PortReservation;
-import dev.effectcert.agent.process.ProcessGroup;
-import dev.effectcert.agent.process.ProcessSpec;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.transport.Address;
+import dev.effectcert.transport.PortReservation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.daemon;
 
-import dev.effectcert.agent.process.ProcessGroup;
 import dev.effectcert.lab.config.NodeConfig;
+import dev.effectcert.supervisor.process.ProcessGroup;
 import java.io.IOException;
 import java.util.List;
 

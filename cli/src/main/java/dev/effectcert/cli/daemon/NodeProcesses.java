@@ -1,12 +1,12 @@
 package dev.effectcert.cli.daemon;
 
-import dev.effectcert.agent.process.ProcessGroup;
-import dev.effectcert.agent.process.ProcessSpec;
 import dev.effectcert.cli.EnvironmentException;
 import dev.effectcert.cli.Installation;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.protocol.config.Durations;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.transport.Address;
 import java.io.IOException;
 import java.net.ConnectException;

@@ -1,8 +1,5 @@
 package dev.effectcert.cli.local;
 
-import dev.effectcert.agent.process.PortReservation;
-import dev.effectcert.agent.process.ProcessGroup;
-import dev.effectcert.agent.sandbox.IsolationConfig;
 import dev.effectcert.cli.daemon.LabNodes;
 import dev.effectcert.cli.daemon.NodeProcesses;
 import dev.effectcert.lab.config.LabConfig;
@@ -11,8 +8,11 @@ import dev.effectcert.lab.config.LabLimits;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.sandbox.IsolationConfig;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.PortReservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

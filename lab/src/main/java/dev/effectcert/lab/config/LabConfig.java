@@ -1,6 +1,6 @@
 package dev.effectcert.lab.config;
 
-import dev.effectcert.agent.sandbox.IsolationConfig;
+import dev.effectcert.supervisor.sandbox.IsolationConfig;
 import dev.effectcert.transport.Address;
 import dev.effectcert.witness.WitnessTopology;
 import java.net.URI;

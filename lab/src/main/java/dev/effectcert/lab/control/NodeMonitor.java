@@ -1,7 +1,6 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.agent.api.AgentEndpoints;
-import dev.effectcert.agent.sandbox.IsolationConfig;
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Capacity;
@@ -16,6 +15,7 @@ import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.supervisor.sandbox.IsolationConfig;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;

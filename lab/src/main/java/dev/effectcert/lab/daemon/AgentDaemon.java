@@ -2,7 +2,6 @@ package dev.effectcert.lab.daemon;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.effectcert.agent.AgentServer;
-import dev.effectcert.agent.sandbox.Isolation;
 import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Capacity;
 import dev.effectcert.lab.config.LabFile;
@@ -12,6 +11,7 @@ import dev.effectcert.lab.node.DiskMonitor;
 import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
 import dev.effectcert.lab.store.ArchiveStore;
+import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.VertxRuntime;
 import io.micrometer.core.instrument.Gauge;

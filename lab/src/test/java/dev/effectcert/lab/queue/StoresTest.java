@@ -3,7 +3,6 @@ package dev.effectcert.lab.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.effectcert.agent.process.PortReservation;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
@@ -27,6 +26,7 @@ import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.verdict.Outcome;
 import io.vertx.core.Vertx;

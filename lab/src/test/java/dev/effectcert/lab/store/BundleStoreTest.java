@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.effectcert.agent.process.PortReservation;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
@@ -14,6 +13,7 @@ import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessNode;

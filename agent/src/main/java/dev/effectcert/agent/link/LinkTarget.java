@@ -1,8 +1,0 @@
-package dev.effectcert.agent.link;
-
-/** The destination of a proxied connection. */
-public sealed interface LinkTarget {
-    record Service(String name) implements LinkTarget {}
-
-    record Host(int host) implements LinkTarget {}
-}

@@ -1,0 +1,53 @@
+package dev.effectcert.evidence;
+
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Records the periods in which an event loop read nothing, GC pauses included. Confined to that event loop. */
+public final class StallMonitor {
+    private static final int CHECKS_PER_THRESHOLD = 10;
+
+    private final long thresholdNs;
+    private final Consumer<Event> recorder;
+    private long lastReadingNs = System.nanoTime();
+    private boolean isReadingPaused;
+
+    public StallMonitor(Duration threshold, Consumer<Event> recorder) {
+        thresholdNs = threshold.toNanos();
+        this.recorder = recorder;
+    }
+
+    /** Checks {@code eventLoop} until it shuts down. */
+    public void monitorEventLoop(ScheduledExecutorService eventLoop) {
+        long periodNs = thresholdNs / CHECKS_PER_THRESHOLD;
+        var _ = eventLoop.scheduleWithFixedDelay(this::checkEventLoop, periodNs, periodNs, TimeUnit.NANOSECONDS);
+    }
+
+    public boolean isReadingPaused() {
+        return isReadingPaused;
+    }
+
+    public void setReadingPaused(boolean isPaused) {
+        recordStall();
+        isReadingPaused = isPaused;
+    }
+
+    /** Back-pressure is recorded however short it is, because its delay adds to that of the ack. */
+    public void recordStall() {
+        long nowNs = System.nanoTime();
+        if (isReadingPaused || nowNs - lastReadingNs > thresholdNs) {
+            recorder.accept(new AgentStalled(nowNs - lastReadingNs));
+        }
+        lastReadingNs = nowNs;
+    }
+
+    private void checkEventLoop() {
+        if (!isReadingPaused) {
+            recordStall();
+        }
+    }
+}

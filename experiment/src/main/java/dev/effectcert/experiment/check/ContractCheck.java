@@ -1,0 +1,108 @@
+package dev.effectcert.experiment.check;
+
+import dev.effectcert.experiment.check.PartResult.State;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
+import dev.effectcert.supervisor.engine.EngineStartException;
+import dev.effectcert.supervisor.engine.RunDirectory;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Tries each part of the engine contract once, on two hosts. It certifies nothing. The calling thread owns it. */
+public final class ContractCheck {
+    private final EventLog log;
+    private final CheckHooks hooks;
+    private final CheckDeployment deployment;
+    private final CheckDriver driver;
+    private final Consumer<PartResult> listener;
+    private final Set<String> passedParts = new HashSet<>(Set.of("manifest"));
+    private boolean hasFailed;
+
+    private ContractCheck(EventLog log, CheckHooks hooks, CheckDeployment deployment, Consumer<PartResult> listener) {
+        this.log = log;
+        this.hooks = hooks;
+        this.deployment = deployment;
+        this.listener = listener;
+        driver = new CheckDriver(deployment, log);
+    }
+
+    /**
+     * Passes the result of each part to {@code listener}, and returns whether none failed.
+     *
+     * @throws dev.effectcert.protocol.InvalidInputException if {@code manifestFile} is missing or invalid
+     */
+    public static boolean checkEngine(Path manifestFile, RunDirectory directory, Consumer<PartResult> listener) {
+        Manifest manifest = Manifests.load(manifestFile);
+        Path buildDirectory =
+                Objects.requireNonNull(manifestFile.toAbsolutePath().getParent());
+        EventLog log = new EventLog();
+        CheckHooks hooks = new CheckHooks();
+        try (CheckDeployment deployment = new CheckDeployment(manifest, buildDirectory, directory, hooks, log)) {
+            listener.accept(new PartResult("manifest", State.OK, ""));
+            return new ContractCheck(log, hooks, deployment, listener).runParts();
+        }
+    }
+
+    private boolean runParts() {
+        Plan plan = deployment.getContext().plan();
+        WorkflowChecks workflows = new WorkflowChecks(deployment, driver);
+        StepChecks steps = new StepChecks(plan, driver, hooks);
+        DispatchChecks dispatches = new DispatchChecks(deployment, driver, log, hooks);
+        runPart("services", "manifest", deployment::startServices);
+        runPart("health", "services", deployment::startHosts);
+        runPart("unknown-workflow", "health", workflows::checkUnknownStatus);
+        runPart("start", "health", workflows::checkStart);
+        runPart("effects", "start", workflows::checkEffects);
+        runPart("effect-ids", "effects", workflows::checkEffectIds);
+        runPart("status", "effects", workflows::checkStatus);
+        runPart("idempotent-start", "status", workflows::checkIdempotentStart);
+        runPart("retry", "status", steps::checkRetry);
+        runPart("awaits-dispatch", "status", dispatches::checkAwaitsDispatch);
+        runPart("dispatch", "awaits-dispatch", dispatches::checkDispatch);
+        runPart("claim-entry", "dispatch", dispatches::checkClaimEntry);
+        runPart("claim-result", "claim-entry", dispatches::checkClaimResult);
+        runPart("logical-id", "claim-result", dispatches::checkLogicalId);
+        runPart("claim-link", "claim-result", dispatches::checkClaimLink);
+        runPart("late-dispatch", "claim-result", dispatches::checkLateDispatch);
+        runPart("gate", "status", steps::checkGate);
+        if (plan.getManifest().capabilities().contains(Capability.PARALLEL_BRANCHES)) {
+            runPart("parallel-branches", "gate", steps::checkParallelBranches);
+        }
+        runPart("host-restart", "status", () -> workflows.checkRestart(deployment::restartHosts));
+        runPart("execution-id", "gate", () -> steps.checkExecutionId(deployment::restartHosts));
+        runPart("service-restart", "host-restart", () -> workflows.checkRestart(deployment::restartServices));
+        return !hasFailed;
+    }
+
+    private void runPart(String part, String prerequisite, Runnable check) {
+        if (!passedParts.contains(prerequisite)) {
+            listener.accept(new PartResult(part, State.SKIPPED, "needs " + prerequisite));
+            return;
+        }
+        Optional<String> violation = findViolation(check);
+        // A refused request is the likely cause of any other violation. Effects are not the subject of "start".
+        Optional<String> refusal = part.equals("start") ? Optional.empty() : findViolation(driver::requireNoRefusal);
+        Optional<String> message = refusal.or(() -> violation);
+        if (message.isPresent()) {
+            hasFailed = true;
+        } else {
+            passedParts.add(part);
+        }
+        listener.accept(new PartResult(part, message.isPresent() ? State.FAILED : State.OK, message.orElse("")));
+    }
+
+    private Optional<String> findViolation(Runnable check) {
+        try {
+            deployment.runSupervised(check);
+            return Optional.empty();
+        } catch (ContractViolationException | EngineStartException e) {
+            return Optional.of(Objects.requireNonNull(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.effectcert.experiment.fault;
+
+import dev.effectcert.experiment.run.Host;
+import dev.effectcert.gateway.Gateway;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.proxy.HostLinks;
+import dev.effectcert.supervisor.engine.Incarnation;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A fault as applied to one host or service.
+ *
+ * @param confirmation completes with whether the fault landed, at the latest during {@code undo}
+ * @param undo reverts everything but the exit of a process
+ */
+record Disruption(CompletableFuture<Boolean> confirmation, Runnable undo) {
+    private Disruption(boolean confirmed, Runnable undo) {
+        this(CompletableFuture.completedFuture(confirmed), undo);
+    }
+
+    static Disruption crashProcess(Incarnation incarnation) {
+        return new Disruption(incarnation.killProcess(), () -> {});
+    }
+
+    /** The grace period begins with the undo, so that no process is killed for waiting at a gate. */
+    static Disruption stopProcess(Incarnation incarnation, Duration gracePeriod) {
+        return new Disruption(incarnation.terminateProcess(), () -> {
+            if (!incarnation.awaitExit(gracePeriod)) {
+                incarnation.ensureExited();
+            }
+        });
+    }
+
+    static Disruption pauseProcess(Incarnation incarnation) {
+        return new Disruption(incarnation.pauseProcess(), incarnation::resumeProcess);
+    }
+
+    /** Lands when the link proxy or the gateway first holds traffic of {@code host}. */
+    static Disruption partitionHost(int host, HostLinks links, Partition partition, Gateway gateway) {
+        CompletableFuture<Boolean> heldTraffic = new CompletableFuture<>();
+        Runnable onHeld = () -> heldTraffic.complete(true);
+        if (partition.target() == Partition.Target.WITNESS || partition.target() == Partition.Target.ALL) {
+            gateway.partitionHost(host, partition.direction(), onHeld);
+        }
+        Waits.awaitResult(links.startPartition(partition, onHeld));
+        return new Disruption(heldTraffic, () -> {
+            Waits.awaitResult(CompletableFuture.allOf(links.heal(), gateway.healHost(host)));
+            heldTraffic.complete(false);
+        });
+    }
+
+    static Disruption discardReply(Host host, boolean onClaimLink, Duration duration) {
+        HostLinks links = host.getLinks();
+        return new Disruption(
+                Waits.awaitResult(links.armLostReply(onClaimLink, duration)).discarded(),
+                () -> Waits.awaitResult(links.heal()));
+    }
+
+    /** Lands at the undo, if the sender was waiting at the start and nothing has released its ack since. */
+    static Disruption withholdAck(Breakpoint anchor) {
+        boolean wasSenderWaiting = anchor.isSenderWaiting();
+        CompletableFuture<Boolean> withheld = new CompletableFuture<>();
+        return new Disruption(withheld, () -> {
+            boolean isAckHeld = anchor.isHoldingResponse();
+            anchor.closeConnection();
+            withheld.complete(wasSenderWaiting && isAckHeld);
+        });
+    }
+}

@@ -1,0 +1,123 @@
+package dev.effectcert.experiment.run;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.gateway.Gateway;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.protocol.EnvironmentVariables;
+import dev.effectcert.protocol.manifest.HostSpec;
+import dev.effectcert.proxy.HostLinks;
+import dev.effectcert.supervisor.engine.EngineCommand;
+import dev.effectcert.supervisor.engine.EngineLauncher;
+import dev.effectcert.supervisor.engine.HostClient;
+import dev.effectcert.supervisor.engine.Incarnation;
+import dev.effectcert.supervisor.engine.StallDetector;
+import dev.effectcert.supervisor.engine.Supervisor;
+import dev.effectcert.supervisor.task.Deadline;
+import dev.effectcert.supervisor.task.TaskScope;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One engine host. Its port, links and data directory are kept across restarts. */
+public final class Host extends Supervisor {
+    private static final int CHECKS_PER_STALL_THRESHOLD = 3;
+
+    private final int index;
+    private final Plan plan;
+    private final TaskScope tasks;
+    private final Gateway gateway;
+    private final Recorder recorder;
+    private final HostLinks links;
+    private final HostClient client;
+    private final StallDetector stalls;
+
+    Host(int index, RunContext context, EngineLauncher launcher, HostLinks links) {
+        super(launcher, context.tasks(), context.plan().getManifest().host().startTimeout());
+        this.index = index;
+        this.links = links;
+        plan = context.plan();
+        tasks = context.tasks();
+        gateway = context.gateway();
+        recorder = gateway.getRecorder();
+        client = new HostClient(
+                context.vertx(), getPort(), plan.getProfile().windows().barrierTimeout());
+        stalls = new StallDetector(recorder, plan.getStallThreshold());
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public Sender getSender() {
+        return new Sender(index, getIncarnation().getNumber());
+    }
+
+    public HostClient getClient() {
+        return client;
+    }
+
+    public HostLinks getLinks() {
+        return links;
+    }
+
+    /** Records a stall and the waits for services that have not ended, which a seal would otherwise leave out. */
+    public void recordCurrentStall() {
+        stalls.recordCurrentStall();
+        links.recordOpenWaits();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        super.close();
+    }
+
+    @Override
+    protected EngineCommand prepareStart(int incarnation) {
+        Sender sender = new Sender(index, incarnation);
+        Map<String, String> variables = new HashMap<>(links.getEnvironment());
+        variables.put(EnvironmentVariables.PORT, Integer.toString(getPort()));
+        variables.put(EnvironmentVariables.HOST_ID, Integer.toString(index));
+        variables.put(EnvironmentVariables.INCARNATION, Integer.toString(incarnation));
+        variables.put(EnvironmentVariables.GATEWAY_URL, gateway.getUrl());
+        variables.put(EnvironmentVariables.GATEWAY_TOKEN, gateway.issueCredential(sender));
+        recorder.recordEvent(new HostStarting(sender));
+        links.startDelayMonitor(sender);
+        HostSpec spec = plan.getManifest().host();
+        return new EngineCommand("host-" + index, spec.command(), spec.environment(), variables);
+    }
+
+    @Override
+    protected boolean checkReadiness(Deadline deadline) {
+        return client.checkHealth();
+    }
+
+    @Override
+    protected void onReady(Incarnation incarnation) {
+        Sender sender = new Sender(index, incarnation.getNumber());
+        recorder.recordEvent(new HostReady(sender));
+        stalls.startDetection(sender);
+        tasks.startTask(() -> monitorHealth(incarnation, sender));
+    }
+
+    @Override
+    protected void onExit(int incarnation, int exitCode, boolean requested) {
+        stalls.stopDetection();
+        links.stopDelayMonitor();
+        recorder.recordEvent(new HostExited(new Sender(index, incarnation), exitCode, requested));
+    }
+
+    private void monitorHealth(Incarnation incarnation, Sender sender) {
+        Duration interval = plan.getStallThreshold().dividedBy(CHECKS_PER_STALL_THRESHOLD);
+        while (!incarnation.awaitExit(interval)) {
+            long sentNs = recorder.getTimeNs();
+            if (client.checkHealth()) {
+                stalls.noteHealthyCheck(sender, sentNs);
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.effectcert.experiment.workflow;
+
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.experiment.run.Deployment;
+import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.supervisor.engine.HostCallException;
+import java.util.List;
+import java.util.Optional;
+
+/** Single requests about workflows, with their records. A request to an unavailable host fails at once. Thread-safe. */
+final class WorkflowClient {
+    private final RunContext context;
+    private final Deployment deployment;
+    private final WorkflowFactory factory;
+    private final ProgressMonitor progress;
+    private final StatusTimer statusTimer;
+
+    WorkflowClient(RunContext context, Deployment deployment, WorkflowFactory factory, ProgressMonitor progress) {
+        this.context = context;
+        this.deployment = deployment;
+        this.factory = factory;
+        this.progress = progress;
+        statusTimer =
+                new StatusTimer(context.gateway().getRecorder(), context.plan().getServiceDelayThreshold());
+    }
+
+    /** Returns whether a host accepted the start. A retry is no new submission, unless {@code isRepetition}. */
+    boolean sendStart(WorkflowState state, int preferredHost, boolean isRepetition) {
+        Optional<Host> host = findHost(state, preferredHost);
+        if (host.isEmpty()) {
+            return false;
+        }
+        if (isRepetition || !state.submitted) {
+            context.recordEvent(
+                    new WorkflowSubmitted(state.workflow.index(), host.get().getIndex()));
+            state.submitted = true;
+        }
+        try {
+            host.get().getClient().startWorkflow(factory.createWorkflow(state.workflow.index()));
+            state.started = true;
+            return true;
+        } catch (HostCallException e) {
+            return noteFailure(state, host.get(), e);
+        }
+    }
+
+    boolean sendDispatch(WorkflowState state, int hostIndex, String dispatchId) {
+        Host host = deployment.getHost(hostIndex);
+        if (!host.isAvailable()) {
+            return false;
+        }
+        try {
+            host.getClient().sendDispatch(new Dispatch(dispatchId, factory.createWorkflow(state.workflow.index())));
+            return true;
+        } catch (HostCallException e) {
+            return noteFailure(state, host, e);
+        }
+    }
+
+    /** Returns whether the workflow is complete. */
+    boolean pollStatus(WorkflowState state, int preferredHost) {
+        Optional<Host> host = findHost(state, preferredHost);
+        if (host.isEmpty()) {
+            return false;
+        }
+        PlannedWorkflow workflow = state.workflow;
+        WorkflowStatus status;
+        try {
+            status = statusTimer.measureRequest(
+                    host.get().getSender(),
+                    () -> host.get()
+                            .getClient()
+                            .getStatus(WorkflowFactory.formatWorkflowId(workflow.index()), workflow.stepCount()));
+        } catch (HostCallException e) {
+            return noteFailure(state, host.get(), e);
+        }
+        if (!status.completed()) {
+            state.lastResponse = "the workflow status has completed=false";
+        } else if (state.completed.compareAndSet(false, true)) {
+            List<Integer> abandonedSteps = status.abandonedSteps().stream()
+                    .map(index -> workflow.firstStep() + index)
+                    .toList();
+            context.recordEvent(new WorkflowCompleted(workflow.index(), abandonedSteps));
+            progress.noteCompletion();
+        }
+        return status.completed();
+    }
+
+    /** A host can pass health checks and still fail requests, so each failure moves the workflow on to the next host. */
+    Optional<Host> findHost(WorkflowState state, int preferredHost) {
+        int failedHost = state.lastFailedHost;
+        return deployment.findAvailableHost(failedHost < 0 ? preferredHost : failedHost + 1);
+    }
+
+    private static boolean noteFailure(WorkflowState state, Host host, HostCallException failure) {
+        state.lastFailedHost = host.getIndex();
+        state.lastResponse = "host " + host.getIndex() + ": " + failure.getMessage();
+        return false;
+    }
+}

@@ -1,0 +1,35 @@
+package dev.effectcert.experiment.workflow;
+
+import dev.effectcert.gateway.StepTokens;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.protocol.Step;
+import dev.effectcert.protocol.Workflow;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Builds the wire form of planned workflows. Thread-safe. */
+public final class WorkflowFactory {
+    private final Plan plan;
+    private final StepTokens tokens;
+
+    WorkflowFactory(Plan plan, StepTokens tokens) {
+        this.plan = plan;
+        this.tokens = tokens;
+    }
+
+    /** Ids have a fixed width, so that none is a prefix of another. */
+    public static String formatWorkflowId(int workflow) {
+        String digits = Integer.toString(workflow);
+        return "workflow-" + "0".repeat(10 - digits.length()) + digits;
+    }
+
+    Workflow createWorkflow(int index) {
+        PlannedWorkflow workflow = plan.getWorkflows().get(index);
+        List<Step> steps = IntStream.range(workflow.firstStep(), workflow.firstStep() + workflow.stepCount())
+                .mapToObj(step -> new Step(
+                        tokens.mintToken(step), plan.getPayload(step), plan.getDependencies(step), plan.isGated(step)))
+                .toList();
+        return new Workflow(formatWorkflowId(index), workflow.awaitsDispatch(), steps);
+    }
+}

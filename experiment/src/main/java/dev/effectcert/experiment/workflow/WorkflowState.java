@@ -1,0 +1,48 @@
+package dev.effectcert.experiment.workflow;
+
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.supervisor.task.Deadline;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** What this agent has seen of one workflow. Acks only decide when to poll; the status decides completion. Thread-safe. */
+final class WorkflowState {
+    final PlannedWorkflow workflow;
+    final AtomicBoolean completed = new AtomicBoolean();
+    volatile boolean submitted;
+    volatile boolean started;
+    volatile int lastFailedHost = -1;
+    volatile String lastResponse = "no host was available";
+
+    private final CompletableFuture<Boolean> finalAck = new CompletableFuture<>();
+    private volatile int lastAckedStep = -1;
+
+    WorkflowState(PlannedWorkflow workflow) {
+        this.workflow = workflow;
+    }
+
+    void noteAck(int step) {
+        lastAckedStep = step;
+        if (step == workflow.firstStep() + workflow.stepCount() - 1) {
+            finalAck.complete(true);
+        }
+    }
+
+    boolean mayNeedDispatch() {
+        return workflow.awaitsDispatch() && lastAckedStep <= workflow.firstStep();
+    }
+
+    boolean hasFinalAck() {
+        return finalAck.isDone();
+    }
+
+    /** Waits until the last step is acked, {@code deadline} passes, or no step has been acked for {@code idleTimeout}. */
+    void awaitFinalAck(Duration idleTimeout, Deadline deadline) {
+        int previousStep;
+        do {
+            previousStep = lastAckedStep;
+        } while (!Waits.awaitCompletion(finalAck, deadline.limitTimeout(idleTimeout)) && lastAckedStep != previousStep);
+    }
+}

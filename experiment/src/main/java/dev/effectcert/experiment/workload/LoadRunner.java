@@ -1,0 +1,134 @@
+package dev.effectcert.experiment.workload;
+
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.fault.ActiveFault;
+import dev.effectcert.experiment.fault.Breakpoint;
+import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Fault.Anchor;
+import dev.effectcert.plan.HostGroup;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.PlannedWorkflow.Purpose;
+import dev.effectcert.plan.Race;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs this agent's share of the load, with its races and faults. The task that runs the phases owns it. */
+public final class LoadRunner {
+    private static final double MAX_ADVANCE_SHARE = 0.5;
+
+    private final RunComponents components;
+    private final RunContext context;
+    private final List<Breakpoint> anchors = new ArrayList<>();
+    private final List<CompletableFuture<?>> faultTasks = new ArrayList<>();
+
+    public LoadRunner(RunComponents components) {
+        this.components = components;
+        context = components.context();
+    }
+
+    /** Returns once every started workflow has completed or timed out, with the cause if some were not started. */
+    public Optional<String> runLoad() {
+        armFaults();
+        int hostCount =
+                context.listOwnGroups().stream().mapToInt(HostGroup::hostCount).sum();
+        int maxInFlight = hostCount * context.plan().getProfile().load().workflowsInFlightPerHost();
+        Semaphore inFlight = new Semaphore(maxInFlight);
+        Optional<String> abandonCause = startWorkflows(inFlight);
+        for (int permit = 0; permit < maxInFlight; permit++) {
+            Waits.acquirePermit(inFlight);
+        }
+        anchors.forEach(Breakpoint::disarmBreakpoint);
+        return abandonCause;
+    }
+
+    public void awaitFaultsHealed() {
+        faultTasks.forEach(Waits::awaitResult);
+    }
+
+    private Optional<String> startWorkflows(Semaphore inFlight) {
+        Plan plan = context.plan();
+        Map<Integer, Race> races = plan.getRaces().stream().collect(Collectors.toMap(Race::workflow, race -> race));
+        long startNs = System.nanoTime();
+        long offeredStepCount = 0;
+        for (PlannedWorkflow workflow : listInStartOrder(plan)) {
+            if (context.assignment().ownsGroup(workflow.group())) {
+                // Start times come from the plan alone, so a slow start delays no later one.
+                long dueNs = startNs
+                        + TimeUnit.SECONDS.toNanos(offeredStepCount)
+                                / plan.getProfile().load().offeredRate();
+                Waits.sleepFor(Duration.ofNanos(dueNs - System.nanoTime()));
+                Waits.acquirePermit(inFlight);
+                Optional<String> abandonCause = components.progress().findAbandonCause();
+                if (abandonCause.isPresent()) {
+                    inFlight.release();
+                    return abandonCause;
+                }
+                context.tasks().startTask(() -> {
+                    runWorkflow(workflow, races.get(workflow.index()));
+                    inFlight.release();
+                });
+            }
+            offeredStepCount += workflow.stepCount();
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * Moves each workflow earlier by the share of the load's duration that its sequential steps take. In index order, the
+     * load would end with a few long workflows on an otherwise idle engine.
+     */
+    private static List<PlannedWorkflow> listInStartOrder(Plan plan) {
+        double sharePerStep = (double) plan.getProfile().hosts()
+                * plan.getProfile().load().workflowsInFlightPerHost()
+                / plan.getStepCount();
+        return plan.getWorkflows().stream()
+                .filter(workflow -> workflow.purpose() == Purpose.LOAD)
+                .sorted(Comparator.comparingDouble(workflow ->
+                        workflow.index() * (1 - Math.min(MAX_ADVANCE_SHARE, workflow.stepCount() * sharePerStep))))
+                .toList();
+    }
+
+    private void runWorkflow(PlannedWorkflow workflow, @Nullable Race race) {
+        if (!components.workflows().startWorkflow(workflow.index())) {
+            return;
+        }
+        // The harness itself reaches a progress mark, and the fault names its own targets.
+        components.breakpoints().signalAnchor(Anchor.WORKFLOW_STARTED, workflow.firstStep(), Sender.CANARY);
+        if (race != null) {
+            Waits.runBlocking(() -> components.races().runLoadRace(race));
+        }
+        components.workflows().awaitCompletion(workflow.index());
+    }
+
+    private void armFaults() {
+        for (Fault fault : context.listOwnFaults()) {
+            if (context.plan().getWorkflowOfStep(fault.step()).purpose() == Purpose.LOAD) {
+                Breakpoint anchor = components.breakpoints().addBreakpoint(fault.anchor(), fault.step());
+                anchors.add(anchor);
+                faultTasks.add(context.tasks().forkTask(() -> runFault(fault, anchor)));
+            }
+        }
+    }
+
+    private void runFault(Fault fault, Breakpoint anchor) {
+        Optional<ActiveFault> active =
+                anchor.awaitHit().flatMap(_ -> components.faults().injectFault(fault, anchor));
+        anchor.releaseRequest();
+        if (active.isPresent()) {
+            Waits.sleepFor(Duration.ofMillis(fault.holdMs()));
+            active.get().healFault();
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package dev.effectcert.experiment.workload;
+
+import dev.effectcert.experiment.fault.ActiveFault;
+import dev.effectcert.experiment.fault.Breakpoint;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Fault.Anchor;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Scenario;
+import dev.effectcert.plan.ScenarioHold;
+import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Forces the interleaving of one {@link Scenario}, on the calling thread. */
+final class ScenarioScript {
+    private final RunComponents components;
+    private final Scenario scenario;
+    private final ScenarioActions actions;
+    private final Plan plan;
+    private final Timings timings;
+
+    ScenarioScript(RunComponents components, Scenario scenario) {
+        this.components = components;
+        this.scenario = scenario;
+        actions = new ScenarioActions(components, scenario);
+        plan = components.context().plan();
+        timings = plan.getManifest().timings();
+    }
+
+    void runScenario() {
+        Optional<Breakpoint> anchor = switch (scenario.kind()) {
+            case FAULT -> runFault(getFault());
+            case SLOW_STEP -> runAtGate(_ -> actions.applyHold(ScenarioHold.createForLiveOwner(timings)));
+            case STALE_OWNER -> runAtGate(this::resumeStaleOwner);
+            case RIVAL_RESTART -> runAtGate(this::restartRival);
+            case REPEATED_SUBMISSION -> runRepeatedSubmission();
+            case PARALLEL_BRANCHES -> runParallelBranches();
+            case SERVICE_RESTART, BRANCH_CRASH, SUCCESSOR_CRASH, RESUBMISSION_AFTER_RESTART ->
+                throw new IllegalArgumentException("scenario kind " + scenario.kind() + " runs in JointCrash");
+        };
+        if (anchor.isPresent()) {
+            actions.finishWorkflow();
+        }
+    }
+
+    private Fault getFault() {
+        return Objects.requireNonNull(scenario.fault());
+    }
+
+    private Optional<Breakpoint> runAtGate(Consumer<Breakpoint> action) {
+        Optional<Breakpoint> gate = actions.runToAnchor(Anchor.AFTER_CLAIM);
+        gate.ifPresent(action.andThen(Breakpoint::releaseRequest));
+        return gate;
+    }
+
+    private void resumeStaleOwner(Breakpoint gate) {
+        components.faults().injectFault(getFault(), gate).ifPresent(pause -> {
+            Breakpoint delivery = components.breakpoints().addBreakpoint(Anchor.EFFECT_STORED, scenario.step());
+            gate.releaseRequest();
+            CompletableFuture<?> contention = actions.startContention(delivery);
+            var _ = delivery.awaitHit();
+            pause.healFault();
+            Waits.sleepFor(plan.getStallThreshold());
+            delivery.releaseRequest();
+            Waits.awaitResult(contention);
+        });
+    }
+
+    private void restartRival(Breakpoint gate) {
+        components.faults().injectFault(getFault(), gate).ifPresent(ActiveFault::healFault);
+        actions.applyHold(ScenarioHold.createForRestart(plan));
+    }
+
+    private Optional<Breakpoint> runRepeatedSubmission() {
+        actions.submitToBothHosts();
+        Optional<Breakpoint> gate = runAtGate(_ -> {
+            actions.submitToBothHosts();
+            actions.awaitRivalAtClaim();
+            actions.contendForStep(plan.getSettleTime());
+        });
+        if (gate.isPresent() && actions.awaitCompletion(timings.recoveryDeadline())) {
+            // A workflow that the submission has reset awaits a dispatch, like a new one.
+            actions.submitToBothHosts();
+            actions.contendForStep(plan.getSettleTime());
+        }
+        return gate;
+    }
+
+    private Optional<Breakpoint> runParallelBranches() {
+        Optional<Breakpoint> gate = actions.runToSiblingAck();
+        gate.ifPresent(breakpoint -> {
+            Waits.sleepFor(plan.getSettleTime());
+            breakpoint.releaseRequest();
+        });
+        return gate;
+    }
+
+    private Optional<Breakpoint> runFault(Fault fault) {
+        if (fault.kind() == Fault.Kind.WITHHELD_ACK) {
+            components.breakpoints().addSingleAttemptBreakpoint(scenario.step());
+        }
+        CompletableFuture<Boolean> claimEntryRelease = new CompletableFuture<>();
+        Optional<Breakpoint> anchor = switch (fault.anchor()) {
+            case CLAIM_ENTRY -> actions.runToClaimEntry(claimEntryRelease);
+            // The injector releases the ack.
+            case AFTER_ACK -> actions.runToAnchor(Anchor.EFFECT_STORED);
+            default -> actions.runToAnchor(fault.anchor());
+        };
+        Runnable releaseOwner = () -> {
+            claimEntryRelease.complete(true);
+            anchor.ifPresent(Breakpoint::releaseRequest);
+        };
+        anchor.flatMap(breakpoint -> components.faults().injectFault(fault, breakpoint))
+                .ifPresent(active -> {
+                    holdFault(fault, active, anchor.orElseThrow(), releaseOwner);
+                    active.healFault();
+                });
+        releaseOwner.run();
+        return anchor;
+    }
+
+    private void holdFault(Fault fault, ActiveFault active, Breakpoint anchor, Runnable releaseOwner) {
+        ScenarioHold hold = ScenarioHold.createForFault(plan, fault);
+        switch (fault.kind()) {
+            case WITHHELD_ACK -> {
+                actions.applyHold(hold);
+                // If ackTimeout is understated, closing the connection now would bypass the engine's timeout path.
+                if (anchor.isSenderWaiting()) {
+                    actions.applyHold(
+                            new ScenarioHold(timings.recoveryDeadline(), hold.isContended(), true),
+                            () -> !anchor.isSenderWaiting());
+                }
+            }
+            case STOP -> {
+                // A stop is confirmed by the exit of its target.
+                actions.applyHold(
+                        hold, () -> fault.anchor() == Anchor.AFTER_CLAIM && active.awaitConfirmation(Duration.ZERO));
+                releaseOwner.run();
+                if (timings.takeoverTimeout() != null) {
+                    actions.contendForStep(timings.recoveryDeadline());
+                }
+            }
+            case LOST_REPLY -> {
+                releaseOwner.run();
+                // A rival that claimed first would leave the owner no commit whose reply could be lost.
+                actions.awaitConfirmation(active);
+                actions.applyHold(hold);
+            }
+            case CRASH, PAUSE, PARTITION -> {
+                releaseOwner.run();
+                actions.applyHold(hold);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package dev.effectcert.gateway;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.StallMonitor;
+import dev.effectcert.evidence.event.DeliveryEvent;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.evidence.event.Sender;
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An event loop with its own connections, which reads attempts, passes them to its {@link Lane} and acks them. That
+ * thread owns the mutable state. Other threads use {@link #recordEvent}, the getters and the methods that return futures.
+ */
+final class ConnectionLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionLoop.class);
+
+    private final GatewayConfig config;
+    private final Sequencer sequencer;
+    private final EventLoop eventLoop;
+    private final Lane lane;
+    private final RequestBuffer requests;
+    private final long stallThresholdNs;
+    private final Set<Connection> connections = new HashSet<>();
+    private final Map<RecordId, PendingAttempt> unackedAttempts = new HashMap<>();
+    private final SingleWriterRecorder latenciesNs = new SingleWriterRecorder(GatewayLoops.LATENCY_DIGITS);
+    private final StallMonitor stalls;
+
+    ConnectionLoop(GatewayConfig config, Sequencer sequencer, EventLoop eventLoop, Lane lane) {
+        this.config = config;
+        this.sequencer = sequencer;
+        this.eventLoop = eventLoop;
+        this.lane = lane;
+        requests = new RequestBuffer(lane, this::submitTask);
+        stallThresholdNs = config.plan().getStallThreshold().toNanos();
+        stalls = new StallMonitor(config.plan().getStallThreshold(), this::recordEvent);
+        stalls.monitorEventLoop(eventLoop);
+        lane.addDrainHandler(() -> submitTask(() -> setOverloaded(false)));
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    /** Returns the times from read to quorum since the previous call. They leave out the holds of injected faults. */
+    Histogram getIntervalLatencies() {
+        return latenciesNs.getIntervalHistogram();
+    }
+
+    long getElapsedNs(long timeNs) {
+        return sequencer.getTimeNs() - timeNs;
+    }
+
+    boolean isPastStallThreshold(long timeNs) {
+        return getElapsedNs(timeNs) > stallThresholdNs;
+    }
+
+    boolean isSealCommitted() {
+        return sequencer.isCommitted();
+    }
+
+    boolean isOverloaded() {
+        return stalls.isReadingPaused();
+    }
+
+    void addConnection(Connection connection) {
+        connections.add(connection);
+    }
+
+    void removeConnection(Connection connection) {
+        connections.remove(connection);
+    }
+
+    void addUnackedAttempt(RecordId id, PendingAttempt attempt) {
+        unackedAttempts.put(id, attempt);
+    }
+
+    void removeUnackedAttempt(RecordId id) {
+        unackedAttempts.remove(id);
+    }
+
+    /** Queues {@code task} from any thread. It is discarded once the gateway is closed. */
+    void submitTask(Runnable task) {
+        ShutdownGuard.submitTask(eventLoop, task);
+    }
+
+    /** Keeps the failure of a hook from reaching the writer, and from going unnoticed by the judge. */
+    void runGuarded(Runnable callback) {
+        try {
+            callback.run();
+        } catch (RuntimeException e) {
+            LOG.error("a gateway hook failed", e);
+            recordEvent(new HarnessFailed("a gateway hook failed: " + e));
+        }
+    }
+
+    void recordEvent(Event event) {
+        sequencer.sequenceEvent(event, lane::appendRecord);
+    }
+
+    /** Returns the record of {@code request}, or null if the seal is committed. */
+    @Nullable
+    EvidenceRecord recordRequest(DeliveryEvent request, Runnable onDurable) {
+        if (lane.isFull()) {
+            setOverloaded(true);
+        }
+        EvidenceRecord record = sequencer.sequenceRequest(request);
+        if (record == null) {
+            return null;
+        }
+        Runnable completion = () -> finishRequest(record, onDurable);
+        if (request instanceof Attempt attempt && attempt.sender().equals(Sender.CANARY)) {
+            lane.appendToShard(Canaries.getShardOfStep(config, attempt.step()), record, () -> submitTask(completion));
+        } else {
+            requests.addRecord(record, completion);
+        }
+        return record;
+    }
+
+    /** Completes once the lane's queue holds every request that had its sequence number before this call. */
+    CompletableFuture<Void> submitRequests() {
+        return CompletableFuture.runAsync(requests::submitRecords, eventLoop);
+    }
+
+    /** Completes after the tasks that are queued now, and after one whole poll of the sockets that follows them. */
+    CompletableFuture<Void> drainSockets() {
+        // An event loop polls its sockets between two timers if the first one sets the second.
+        return awaitTimer().thenCompose(_ -> awaitTimer());
+    }
+
+    /** Submits the last requests, and records the stall and the missing acks that would otherwise look prompt. */
+    CompletableFuture<Void> recordOpenOutcomes() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    requests.submitRecords();
+                    stalls.recordStall();
+                    List.copyOf(unackedAttempts.values())
+                            .forEach(attempt -> attempt.recordMissingAck(AckOutcome.WITHHELD));
+                },
+                eventLoop);
+    }
+
+    private CompletableFuture<Void> awaitTimer() {
+        CompletableFuture<Void> timer = new CompletableFuture<>();
+        var _ = eventLoop.schedule(() -> timer.complete(null), 1, TimeUnit.MILLISECONDS);
+        return timer;
+    }
+
+    private void finishRequest(EvidenceRecord record, Runnable onDurable) {
+        if (record.event() instanceof Attempt attempt && attempt.sender().isEngineHost()) {
+            latenciesNs.recordValue(getElapsedNs(record.timeNs()));
+        }
+        runGuarded(onDurable);
+    }
+
+    private void setOverloaded(boolean overloaded) {
+        if (overloaded != isOverloaded()) {
+            stalls.setReadingPaused(overloaded);
+            List.copyOf(connections).forEach(Connection::updateReading);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package dev.effectcert.gateway;
+
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.protocol.Routes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its response. Confined to its {@link ConnectionLoop}, except for the methods of the interface. */
+final class Exchange implements PendingResponse {
+    private static final int MAX_PROBLEM_BYTES = 512;
+    private static final Pattern AUTHORITY_OR_QUERY = Pattern.compile("^http://[^/]*|\\?.*");
+
+    private final Connection connection;
+    private final ConnectionLoop loop;
+    private final @Nullable Sender sender;
+    private final HttpMethod method;
+    private final String path;
+    private boolean keepAlive;
+    private boolean isDecided;
+    private @Nullable ByteBuf response;
+    private @Nullable PendingAttempt attempt;
+
+    Exchange(Connection connection, ConnectionLoop loop, @Nullable Sender sender, HttpRequest request) {
+        this.connection = connection;
+        this.loop = loop;
+        this.sender = sender;
+        method = request.method();
+        path = request.uri().equals(Routes.EFFECTS)
+                ? Routes.EFFECTS
+                : AUTHORITY_OR_QUERY.matcher(request.uri()).replaceAll("");
+        keepAlive = HttpUtil.isKeepAlive(request);
+    }
+
+    ConnectionLoop getLoop() {
+        return loop;
+    }
+
+    @Nullable
+    Sender getSender() {
+        return sender;
+    }
+
+    HttpMethod getMethod() {
+        return method;
+    }
+
+    String getPath() {
+        return path;
+    }
+
+    boolean isKeepAlive() {
+        return keepAlive;
+    }
+
+    void disableKeepAlive() {
+        keepAlive = false;
+    }
+
+    void setAttempt(PendingAttempt attempt) {
+        this.attempt = attempt;
+    }
+
+    boolean isAnswered() {
+        return response != null;
+    }
+
+    ByteBuf getResponse() {
+        return Objects.requireNonNull(response);
+    }
+
+    @Override
+    public boolean isConnectionOpen() {
+        return connection.isOpen();
+    }
+
+    @Override
+    public void sendResponse() {
+        answerOnce(() -> {
+            if (attempt == null) {
+                sendNoContent();
+            } else {
+                attempt.runWhenConnected(Partition.Direction.TO_HOST, this::sendNoContent);
+            }
+        });
+    }
+
+    @Override
+    public void closeConnection() {
+        answerOnce(() -> {
+            if (attempt != null) {
+                attempt.recordMissingAck(AckOutcome.WITHHELD);
+            }
+            connection.closeOutput();
+            setResponse(Unpooled.EMPTY_BUFFER);
+        });
+    }
+
+    @Override
+    public void refuseRequest(String problem) {
+        answerOnce(() -> recordRefusal(HttpResponseStatus.BAD_REQUEST, problem, ""));
+    }
+
+    /** Records an invalid request, and answers once the record is stored. */
+    void recordRefusal(HttpResponseStatus status, String problem, String bodyPrefix) {
+        // A parser's message quotes its input, so it may be long or hold an unpaired surrogate.
+        byte[] bytes = problem.getBytes(StandardCharsets.UTF_8);
+        String message = new String(bytes, 0, Math.min(bytes.length, MAX_PROBLEM_BYTES), StandardCharsets.UTF_8);
+        if (loop.recordRequest(new InvalidRequest(sender, path, message, bodyPrefix), () -> sendError(status, message))
+                == null) {
+            sendGone();
+        }
+    }
+
+    void sendGone() {
+        sendError(HttpResponseStatus.GONE, "the run is sealed");
+    }
+
+    void sendError(HttpResponseStatus status, String problem) {
+        setResponse(Responses.encodeError(status, problem, keepAlive));
+    }
+
+    void finishResponse(boolean isDelivered) {
+        if (attempt == null) {
+            return;
+        }
+        if (isDelivered) {
+            attempt.finishAck();
+        } else {
+            attempt.recordMissingAck(AckOutcome.CONNECTION_CLOSED);
+        }
+    }
+
+    private void answerOnce(Runnable answer) {
+        if (!loop.getEventLoop().inEventLoop()) {
+            loop.submitTask(() -> answerOnce(answer));
+        } else if (!isDecided) {
+            isDecided = true;
+            answer.run();
+        }
+    }
+
+    private void sendNoContent() {
+        setResponse(Responses.encodeNoContent(keepAlive));
+    }
+
+    private void setResponse(ByteBuf bytes) {
+        response = bytes;
+        connection.writeResponses();
+    }
+}

@@ -1,0 +1,201 @@
+package dev.effectcert.gateway;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.transport.VertxRuntime;
+import dev.effectcert.witness.WitnessClient;
+import dev.effectcert.witness.WitnessTopology;
+import dev.effectcert.witness.writer.EvidenceWriter;
+import io.vertx.core.Context;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.internal.VertxInternal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway, on event loops of its own. It serves HTTP with Netty's decoder directly, because it must record
+ * pipelined requests and answer half-closed connections.
+ */
+public final class HttpGateway implements Gateway {
+    private static final long SAMPLE_PERIOD_MS = 1000;
+
+    /** Opens the writer of {@code lane} on the event loop of {@code context}. */
+    public interface WriterFactory {
+        EvidenceWriter openWriter(Context context, int lane);
+    }
+
+    private final VertxInternal vertx;
+    private final Sequencer sequencer;
+    private final GatewayLoops loops;
+    private final SenderCredentials credentials = new SenderCredentials();
+    private final Partitions partitions = new Partitions();
+    private final Canaries canaries;
+    private final String url;
+    // Both are guarded by this.
+    private @Nullable CompletableFuture<List<StreamSeal>> seals;
+    private @Nullable CompletableFuture<Void> closure;
+
+    /** Like {@link #start}, but stores through {@code writers}. */
+    public HttpGateway(GatewayConfig config, GatewayHooks hooks, WriterFactory writers) {
+        // A lane with a single connection loop shares its thread, which saves two wake-ups for each ack.
+        boolean isLaneShared = config.connectionLoopCount() > config.run().laneCount();
+        vertx = (VertxInternal)
+                VertxRuntime.createVertx(config.run().laneCount() + (isLaneShared ? config.connectionLoopCount() : 0));
+        sequencer = new Sequencer(config.agent(), config.plan());
+        List<Lane> lanes = IntStream.range(0, config.run().laneCount())
+                .mapToObj(index -> openLane(writers, index))
+                .toList();
+        List<ConnectionLoop> connectionLoops = IntStream.range(0, config.connectionLoopCount())
+                .mapToObj(index -> lanes.get(index % lanes.size()))
+                .map(lane -> new ConnectionLoop(
+                        config,
+                        sequencer,
+                        isLaneShared ? vertx.createEventLoopContext().nettyEventLoop() : lane.getEventLoop(),
+                        lane))
+                .toList();
+        loops = new GatewayLoops(sequencer, connectionLoops, lanes);
+        url = new Acceptor(connectionLoops, new RequestRouter(config, credentials, partitions, hooks)).bindSocket();
+        canaries = new Canaries(vertx, config, loops, url, credentials.issueToken(Sender.CANARY));
+        vertx.setPeriodic(SAMPLE_PERIOD_MS, _ -> {
+            loops.recordLatencySample();
+            loops.recordWitnessStall();
+        });
+    }
+
+    /** Blocks until the gateway listens, so never call it on an event loop. */
+    public static Gateway start(GatewayConfig config, GatewayHooks hooks) {
+        WitnessTopology topology = new WitnessTopology(
+                config.shards().stream().flatMap(List::stream).toList());
+        return new HttpGateway(
+                config,
+                hooks,
+                (context, lane) -> new WitnessClient(context.owner(), config.credentials(), topology)
+                        .openWriter(context, config.run(), config.agent(), lane));
+    }
+
+    @Override
+    public String getUrl() {
+        return url;
+    }
+
+    @Override
+    public Recorder getRecorder() {
+        return loops;
+    }
+
+    @Override
+    public String issueCredential(Sender sender) {
+        return credentials.issueToken(sender);
+    }
+
+    @Override
+    public void setRecordListener(Consumer<EvidenceRecord> listener) {
+        sequencer.setRecordListener(listener);
+    }
+
+    @Override
+    public GatewayCounters getCounters() {
+        return sequencer.getCounters(TimeUnit.NANOSECONDS.toMillis(loops.getStorageDelayNs()));
+    }
+
+    @Override
+    public void partitionHost(int host, Partition.Direction direction, Runnable onHeld) {
+        partitions.partitionHost(host, direction, onHeld);
+    }
+
+    @Override
+    public CompletableFuture<Void> healHost(int host) {
+        partitions.healHost(host);
+        return loops.drainSockets();
+    }
+
+    @Override
+    public CompletableFuture<Void> startCanaries() {
+        return canaries.startPlanting();
+    }
+
+    @Override
+    public Duration getAccruedQuiet() {
+        return Duration.ofNanos(sequencer.getAccruedQuietNs());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> prepareSeal() {
+        if (sequencer.isCommitted()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        // The accept queue is FIFO, so an acked canary shows that every earlier connection has reached a lane.
+        return canaries.plantCanary()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .thenCompose(isPlanted -> isPlanted ? drainAndPrepare() : CompletableFuture.completedFuture(false));
+    }
+
+    @Override
+    public boolean isSealPrepared() {
+        return sequencer.isSealPrepared();
+    }
+
+    @Override
+    public void abortSeal() {
+        sequencer.abortSeal();
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<StreamSeal>>> commitSeal() {
+        return loops.drainSockets()
+                .thenCompose(_ -> partitions.isEmpty() && sequencer.commitPreparedSeal()
+                        ? sealStreams().thenApply(Optional::of)
+                        : CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    @Override
+    public CompletableFuture<List<StreamSeal>> forceSeal() {
+        partitions.healAllHosts();
+        return loops.drainSockets().thenCompose(_ -> {
+            sequencer.commitSeal();
+            return sealStreams();
+        });
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> close() {
+        if (closure == null) {
+            canaries.stopPlanting();
+            closure = loops.closeWriters().thenCompose(_ -> vertx.close().toCompletionStage());
+        }
+        return closure.copy();
+    }
+
+    private Lane openLane(WriterFactory writers, int index) {
+        ContextInternal context = vertx.createEventLoopContext();
+        return CompletableFuture.supplyAsync(
+                        () -> new Lane(writers.openWriter(context, index), context.nettyEventLoop()),
+                        task -> context.runOnContext(_ -> task.run()))
+                .join();
+    }
+
+    private CompletableFuture<Boolean> drainAndPrepare() {
+        return loops.drainSockets()
+                .thenCompose(_ -> loops.flushRecords())
+                .thenApply(_ -> partitions.isEmpty() && sequencer.prepareSeal());
+    }
+
+    /** Returns a copy, so that the timeout of one caller does not fail the seal for the next. */
+    private synchronized CompletableFuture<List<StreamSeal>> sealStreams() {
+        if (seals == null) {
+            canaries.stopPlanting();
+            seals = loops.sealStreams();
+        }
+        return seals.copy();
+    }
+}

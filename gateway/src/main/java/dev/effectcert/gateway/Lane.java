@@ -1,0 +1,101 @@
+package dev.effectcert.gateway;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.witness.writer.EvidenceWriter;
+import dev.effectcert.witness.writer.RecordGroup;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * A writer on an event loop of its own. Several {@link ConnectionLoop}s share it, so that their records share a batch
+ * and an fsync. Thread-safe: records reach the writer in the order of the calls, and callbacks run on its event loop.
+ */
+final class Lane {
+    private record Flush(long recordCount, CompletableFuture<Void> completion) {}
+
+    private final EvidenceWriter writer;
+    private final EventLoop eventLoop;
+    private final List<Runnable> drainHandlers = new CopyOnWriteArrayList<>();
+    // These three belong to the event loop.
+    private final Deque<Flush> flushes = new ArrayDeque<>();
+    private long appendedCount;
+    private long durableCount;
+
+    /** Must be called on {@code eventLoop}, to which {@code writer} is confined. */
+    Lane(EvidenceWriter writer, EventLoop eventLoop) {
+        this.writer = writer;
+        this.eventLoop = eventLoop;
+        writer.setDrainHandler(() -> drainHandlers.forEach(Runnable::run));
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    long getStorageDelayNs() {
+        return writer.getStallDurationNs();
+    }
+
+    boolean isFull() {
+        return writer.isFull();
+    }
+
+    void addDrainHandler(Runnable handler) {
+        drainHandlers.add(handler);
+    }
+
+    void appendRecord(EvidenceRecord record) {
+        submitTask(() -> writer.append(record, countAppend(() -> {})));
+    }
+
+    void appendGroup(RecordGroup group, Runnable onDurable) {
+        submitTask(() -> writer.appendGroup(group, countAppend(onDurable)));
+    }
+
+    /** A flush does not wait for this record, so that a slow {@code shard} delays only its own canaries. */
+    void appendToShard(int shard, EvidenceRecord record, Runnable onDurable) {
+        submitTask(() -> writer.appendToShard(shard, record, onDurable));
+    }
+
+    CompletableFuture<Void> flushRecords() {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        submitTask(() -> {
+            flushes.add(new Flush(appendedCount, completion));
+            completeFlushes();
+        });
+        return completion;
+    }
+
+    CompletableFuture<List<StreamSeal>> sealStreams() {
+        return CompletableFuture.completedFuture(writer).thenComposeAsync(EvidenceWriter::seal, eventLoop);
+    }
+
+    CompletableFuture<Void> closeWriter() {
+        return CompletableFuture.runAsync(writer::close, eventLoop);
+    }
+
+    private void submitTask(Runnable task) {
+        ShutdownGuard.submitTask(eventLoop, task);
+    }
+
+    /** Returns the callback of an append for which later flushes wait. */
+    private Runnable countAppend(Runnable onDurable) {
+        appendedCount++;
+        return () -> {
+            durableCount++;
+            onDurable.run();
+            completeFlushes();
+        };
+    }
+
+    private void completeFlushes() {
+        while (!flushes.isEmpty() && flushes.element().recordCount() <= durableCount) {
+            flushes.remove().completion().complete(null);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.effectcert.gateway;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.plan.Partition;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a valid attempt from its record to its ack. Confined to its {@link ConnectionLoop}. */
+final class PendingAttempt {
+    private final Attempt attempt;
+    private final Exchange exchange;
+    private final ConnectionLoop loop;
+    private final GatewayHooks hooks;
+    private final Partitions partitions;
+    // Set from the record until the outcome of the ack is known.
+    private @Nullable EvidenceRecord unackedRecord;
+
+    PendingAttempt(Attempt attempt, Exchange exchange, GatewayHooks hooks, Partitions partitions) {
+        this.attempt = attempt;
+        this.exchange = exchange;
+        this.hooks = hooks;
+        this.partitions = partitions;
+        loop = exchange.getLoop();
+    }
+
+    void recordAttempt() {
+        runWhenConnected(Partition.Direction.FROM_HOST, () -> {
+            unackedRecord = loop.recordRequest(attempt, () -> hooks.onAttemptStored(attempt, exchange));
+            if (unackedRecord == null) {
+                exchange.sendGone();
+            } else {
+                loop.addUnackedAttempt(unackedRecord.id(), this);
+                exchange.setAttempt(this);
+            }
+        });
+    }
+
+    void runWhenConnected(Partition.Direction direction, Runnable action) {
+        partitions.runWhenConnected(attempt.sender().host(), direction, loop, action);
+    }
+
+    /** Called when the ack has been written to an open connection. */
+    void finishAck() {
+        if (unackedRecord != null) {
+            resolveAck(unackedRecord, loop.isPastStallThreshold(unackedRecord.timeNs()) ? AckOutcome.LATE : null);
+            loop.runGuarded(() -> hooks.onAttemptAcked(attempt));
+        }
+    }
+
+    void recordMissingAck(AckOutcome outcome) {
+        if (unackedRecord != null) {
+            resolveAck(unackedRecord, outcome);
+        }
+    }
+
+    private void resolveAck(EvidenceRecord record, @Nullable AckOutcome anomaly) {
+        unackedRecord = null;
+        loop.removeUnackedAttempt(record.id());
+        if (anomaly != null) {
+            loop.recordEvent(new AckAnomaly(
+                    attempt.step(), attempt.sender(), record.id(), anomaly, loop.getElapsedNs(record.timeNs())));
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package dev.effectcert.gateway;
+
+/**
+ * The response to a request that the gateway has read. Every method is thread-safe. One of {@link #sendResponse},
+ * {@link #closeConnection} and {@link #refuseRequest} must be called in the end, even if the connection has closed;
+ * later calls are ignored.
+ */
+public interface PendingResponse {
+    /** Returns whether the client is known to be able to receive the response, which a half-close leaves unknown. */
+    boolean isConnectionOpen();
+
+    /** Answers 204. */
+    void sendResponse();
+
+    /** Closes the connection without an answer. For an attempt, the gateway records the ack as withheld. */
+    void closeConnection();
+
+    /** Answers 400 and records an invalid request, which denies a pass. */
+    void refuseRequest(String problem);
+}

@@ -1,0 +1,233 @@
+package dev.effectcert.proxy;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.proxy.framing.DetectingFramer;
+import dev.effectcert.proxy.framing.Framer;
+import dev.effectcert.proxy.framing.RequestListener;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The proxied connections of one host, and the faults on them. One event loop owns the state. Public methods are
+ * thread-safe, and their futures complete on that event loop once the change is in effect.
+ */
+public final class HostLinks {
+    private final EventLoop eventLoop;
+    private final boolean hasClaimLink;
+    private final Plan plan;
+    private final Recorder recorder;
+    private final Map<String, String> environment = new ConcurrentHashMap<>();
+    private final Set<Connection> connections = new HashSet<>();
+    private final Set<Connection> connectionsToReset = new HashSet<>();
+    private @Nullable ActivePartition partition;
+    private @Nullable LostReply lostReply;
+    private @Nullable ReplyHold replyHold;
+    private volatile Optional<ServiceDelayMonitor> delayMonitor = Optional.empty();
+
+    private record ActivePartition(Partition scope, Runnable onHeld) {}
+
+    HostLinks(EventLoop eventLoop, boolean hasClaimLink, Plan plan, Recorder recorder) {
+        this.eventLoop = eventLoop;
+        this.hasClaimLink = hasClaimLink;
+        this.plan = plan;
+        this.recorder = recorder;
+        long periodNs = plan.getServiceDelayThreshold().toNanos();
+        var _ = eventLoop.scheduleAtFixedRate(
+                () -> delayMonitor.ifPresent(ServiceDelayMonitor::recordDueWaits),
+                periodNs,
+                periodNs,
+                TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns the environment variables that tell the host its listening ports. */
+    public Map<String, String> getEnvironment() {
+        return Map.copyOf(environment);
+    }
+
+    /** Records the waits on the connections that are opened from now on as those of {@code sender}. */
+    public void startDelayMonitor(Sender sender) {
+        delayMonitor = Optional.of(
+                new ServiceDelayMonitor(sender, plan.getServiceDelayThreshold(), plan.getStallThreshold(), recorder));
+    }
+
+    /** Records the waits that have not ended, which a seal would otherwise leave out. */
+    public void recordOpenWaits() {
+        delayMonitor.ifPresent(ServiceDelayMonitor::recordOpenWaits);
+    }
+
+    /** Ends and records the waits of an incarnation that has exited. */
+    public void stopDelayMonitor() {
+        delayMonitor.ifPresent(ServiceDelayMonitor::stopMonitoring);
+    }
+
+    /**
+     * Holds traffic until {@link #heal}. The witness is not behind this proxy, so that target holds nothing here.
+     *
+     * @param onHeld runs on the event loop whenever the partition holds data or the end of a connection
+     */
+    public CompletableFuture<Void> startPartition(Partition partition, Runnable onHeld) {
+        return CompletableFuture.runAsync(() -> this.partition = new ActivePartition(partition, onHeld), eventLoop);
+    }
+
+    /**
+     * Discards the next reply from a service and all that follow within {@code duration}, because the first may answer
+     * a heartbeat or a poll. Then resets their connections.
+     *
+     * @param onClaimLink whether only a reply on a claim link qualifies, if the engine declares one
+     */
+    public CompletableFuture<LostReply> armLostReply(boolean onClaimLink, Duration duration) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    finishLostReply(lostReply);
+                    lostReply = new LostReply(onClaimLink && hasClaimLink, duration, new CompletableFuture<>());
+                    return lostReply;
+                },
+                eventLoop);
+    }
+
+    /** Ends the partition, forwards the traffic that it held, and disarms a lost reply. */
+    public CompletableFuture<Void> heal() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    partition = null;
+                    finishLostReply(lostReply);
+                    flushConnections();
+                },
+                eventLoop);
+    }
+
+    /**
+     * Holds the replies on the claim links or, if there is none, on all of the host's outgoing connections.
+     *
+     * @param stepNames strings whose presence in a request or a reply ties it to the raced step
+     * @param onChange runs on the event loop after each change of {@link ReplyHold#getState}
+     */
+    public CompletableFuture<ReplyHold> holdReplies(Set<String> stepNames, Runnable onChange) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (replyHold != null) {
+                        throw new IllegalStateException("the replies of this host are already held for another race");
+                    }
+                    replyHold = new ReplyHold(eventLoop, hasClaimLink, stepNames, onChange);
+                    return replyHold;
+                },
+                eventLoop);
+    }
+
+    /** Forwards the held replies and stops holding. Idempotent. */
+    public CompletableFuture<Void> stopHoldingReplies() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    replyHold = null;
+                    flushConnections();
+                },
+                eventLoop);
+    }
+
+    public boolean hasClaimLink() {
+        return hasClaimLink;
+    }
+
+    void openLink(String portVariable, LinkKind kind, Consumer<Connection> connector) {
+        openPort(portVariable, channel -> connector.accept(addConnection(channel, kind)));
+    }
+
+    void openPort(String portVariable, Consumer<SocketChannel> acceptor) {
+        environment.put(portVariable, Integer.toString(EventLoops.openListener(eventLoop, acceptor)));
+    }
+
+    Connection addConnection(SocketChannel client, LinkKind kind) {
+        // A claim link carries no renewal, and its waits are mostly for the locks of racers that the harness holds.
+        RequestListener listener =
+                delayMonitor.isPresent() && kind != LinkKind.CLAIM ? delayMonitor.get() : RequestListener.NONE;
+        Connection connection = new Connection(
+                new LinkPolicy(kind), kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(listener));
+        connections.add(connection);
+        connection.attachClient(new ChannelSocket(client));
+        return connection;
+    }
+
+    private void flushConnections() {
+        List.copyOf(connections).forEach(Connection::flushUnlessHeld);
+    }
+
+    private void scheduleReset(Connection connection, LostReply armed) {
+        connectionsToReset.add(connection);
+        var _ = eventLoop.schedule(
+                () -> finishLostReply(armed), armed.duration().toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void finishLostReply(@Nullable LostReply armed) {
+        if (armed != null && armed.equals(lostReply)) {
+            lostReply = null;
+            armed.discarded().complete(!connectionsToReset.isEmpty());
+            connectionsToReset.forEach(Connection::resetSockets);
+            connectionsToReset.clear();
+        }
+    }
+
+    private final class LinkPolicy implements Connection.Policy {
+        private final LinkKind kind;
+        private final boolean carriesClaims;
+
+        LinkPolicy(LinkKind kind) {
+            this.kind = kind;
+            carriesClaims = hasClaimLink ? kind == LinkKind.CLAIM : kind != LinkKind.INCOMING_PEER;
+        }
+
+        @Override
+        public boolean isHeld(Connection connection, boolean fromClient) {
+            return (partition != null && kind.isHeldBy(partition.scope(), fromClient))
+                    || (!fromClient && replyHold != null && replyHold.isHolding(connection));
+        }
+
+        @Override
+        public void onHeld(boolean fromClient) {
+            if (partition != null && kind.isHeldBy(partition.scope(), fromClient)) {
+                partition.onHeld().run();
+            }
+        }
+
+        @Override
+        public void onRequest(Connection connection, ByteBuf data) {
+            if (replyHold != null && carriesClaims) {
+                replyHold.onRequest(connection, data);
+            }
+        }
+
+        @Override
+        public boolean acceptReply(Connection connection, ByteBuf data) {
+            if (lostReply != null && lostReply.coversLink(kind) && connection.mayConfirmCommit()) {
+                scheduleReset(connection, lostReply);
+                return false;
+            }
+            if (replyHold != null && carriesClaims) {
+                replyHold.onReply(connection, data);
+            }
+            return true;
+        }
+
+        @Override
+        public void onClosed(Connection connection) {
+            connections.remove(connection);
+            if (replyHold != null) {
+                replyHold.onClosed(connection);
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package dev.effectcert.proxy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One direction of a {@link Connection}, owned by its event loop. While the pipe is held, data, end of file and a reset
+ * all wait, and keep their order.
+ */
+final class Pipe {
+    /** Beyond this the pipe stops reading, and TCP pushes back on the sender. */
+    private static final int MAX_HELD_BYTES = 256 * 1024;
+
+    /** Controls and observes a pipe. */
+    interface Owner {
+        boolean isHeld();
+
+        /** Called when data, end of file or a reset has to wait because {@link #isHeld}. */
+        void onHeld();
+
+        /** Sees all data as it is read, and returns false to discard it. */
+        boolean acceptData(ByteBuf data);
+
+        /** Called at end of file and, with {@code isClosed}, when the source closes, even while the pipe is held. */
+        void onInputEnded(boolean isClosed);
+
+        /** Called once the source has closed and nothing is held. */
+        void onFinished();
+    }
+
+    private final Owner owner;
+    private @Nullable LinkSocket source;
+    private @Nullable LinkSocket destination;
+    private @Nullable ByteBuf heldData;
+    private boolean endOfFilePending;
+    private boolean resetPending;
+    private boolean finishPending;
+
+    Pipe(Owner owner) {
+        this.owner = owner;
+    }
+
+    void setSource(LinkSocket source) {
+        this.source = source;
+        updateReading();
+    }
+
+    void setDestination(LinkSocket destination) {
+        this.destination = destination;
+        flushUnlessHeld();
+    }
+
+    void onData(ByteBuf data) {
+        if (!owner.acceptData(data)) {
+            data.release();
+        } else if (destination != null && heldData == null && !owner.isHeld()) {
+            destination.writeData(data);
+        } else {
+            // A copy on the heap takes no more memory than its length, and needs no release if the proxy closes.
+            heldData = Objects.requireNonNullElseGet(heldData, Unpooled::buffer).writeBytes(data);
+            data.release();
+            flushUnlessHeld();
+        }
+        updateReading();
+    }
+
+    void onEndOfFile() {
+        owner.onInputEnded(/* isClosed= */ false);
+        endOfFilePending = true;
+        flushUnlessHeld();
+    }
+
+    void onSourceClosed(boolean aborted) {
+        owner.onInputEnded(/* isClosed= */ true);
+        resetPending = aborted;
+        finishPending = true;
+        flushUnlessHeld();
+    }
+
+    void flushUnlessHeld() {
+        if (!owner.isHeld()) {
+            flushHeld();
+        } else if (heldData != null || endOfFilePending || resetPending) {
+            owner.onHeld();
+        }
+    }
+
+    private void flushHeld() {
+        if (destination == null) {
+            return;
+        }
+        if (heldData != null) {
+            ByteBuf data = heldData;
+            heldData = null;
+            destination.writeData(data);
+        }
+        if (endOfFilePending) {
+            endOfFilePending = false;
+            destination.shutdownOutput();
+        }
+        if (resetPending) {
+            resetPending = false;
+            destination.resetConnection();
+        }
+        if (finishPending) {
+            finishPending = false;
+            owner.onFinished();
+        }
+        updateReading();
+    }
+
+    void resetSource() {
+        if (source != null) {
+            source.resetConnection();
+        }
+    }
+
+    void updateReading() {
+        if (source != null) {
+            source.setReading((heldData == null || heldData.readableBytes() < MAX_HELD_BYTES)
+                    && (destination == null || destination.isWritable()));
+        }
+    }
+}

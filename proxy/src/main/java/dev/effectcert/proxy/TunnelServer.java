@@ -1,0 +1,80 @@
+package dev.effectcert.proxy;
+
+import dev.effectcert.transport.Empty;
+import dev.effectcert.transport.Endpoint;
+import dev.effectcert.transport.HttpStatusException;
+import dev.effectcert.transport.JsonServer;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * The routes through which other agents reach the services and hosts on this one. They require the lab's credentials,
+ * and lead only to the local targets of a registered run. Thread-safe.
+ */
+public final class TunnelServer {
+    /** Takes a run id, and answers after passing through every event loop that the run's tunnels use. */
+    static final Endpoint<String, Empty> PROBE = new Endpoint<>("/tunnels/probe", String.class, Empty.class);
+
+    static final int UNKNOWN_TARGET_STATUS = 422;
+
+    private final Map<String, LinkProxy> proxiesByRunId = new ConcurrentHashMap<>();
+
+    /** Adds the routes to {@code server}. */
+    public TunnelServer(JsonServer server) {
+        server.addRoute(PROBE, this::answerProbe);
+        server.getRouter()
+                .connect("/tunnels/:run/services/:name")
+                .handler(call -> openTunnel(call, new LinkTarget.Service(call.pathParam("name"))));
+        server.getRouter()
+                .connectWithRegex("/tunnels/(?<run>[^/]+)/hosts/(?<host>\\d{1,9})")
+                .handler(call -> openTunnel(call, new LinkTarget.Host(Integer.parseInt(call.pathParam("host")))));
+    }
+
+    public void register(LinkProxy proxy) {
+        proxiesByRunId.put(proxy.getRunId(), proxy);
+    }
+
+    /** Refuses new tunnels to the run. Open ones end when its proxy is closed. */
+    public void unregister(String runId) {
+        proxiesByRunId.remove(runId);
+    }
+
+    static String formatPath(String runId, LinkTarget target) {
+        return switch (target) {
+            case LinkTarget.Service(String name) -> "/tunnels/" + runId + "/services/" + name;
+            case LinkTarget.Host(int host) -> "/tunnels/" + runId + "/hosts/" + host;
+        };
+    }
+
+    private Empty answerProbe(String runId) {
+        try {
+            getProxy(runId).awaitEventLoops();
+            return Empty.INSTANCE;
+        } catch (RejectedExecutionException _) {
+            throw new HttpStatusException(404, "run " + runId + " has been released");
+        }
+    }
+
+    private LinkProxy getProxy(String runId) {
+        LinkProxy proxy = proxiesByRunId.get(runId);
+        if (proxy == null) {
+            throw new HttpStatusException(404, "run " + runId + " is not assigned to this agent");
+        }
+        return proxy;
+    }
+
+    private void openTunnel(RoutingContext call, LinkTarget target) {
+        String runId = call.pathParam("run");
+        LinkProxy proxy = getProxy(runId);
+        if (!(proxy.findRoute(target) instanceof Route.Local(int port))) {
+            throw new HttpStatusException(
+                    UNKNOWN_TARGET_STATUS, "run " + runId + " has no " + target + " on this agent");
+        }
+        call.request()
+                .toNetSocket()
+                .onSuccess(socket -> proxy.acceptTunnel(socket, port))
+                .onFailure(call::fail);
+    }
+}

@@ -1,0 +1,129 @@
+package dev.effectcert.proxy.framing;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects a connection's protocol from the client's first bytes. Until then, for an unknown protocol, and after a parse
+ * failure, it frames bursts. No traffic makes it throw.
+ */
+public final class DetectingFramer implements Framer {
+    private static final Logger LOG = LoggerFactory.getLogger(DetectingFramer.class);
+    private static final int SIGNATURE_BYTES = 8;
+    private static final int MAX_EARLY_SERVER_BYTES = 1024;
+    private static final String HTTP2_SIGNATURE = "PRI * HT";
+    private static final Pattern HTTP1_SIGNATURE = Pattern.compile("(GET|HEAD|POST|PUT|PATCH|DELETE) /|OPTIONS ");
+    private static final Pattern RESP_SIGNATURE = Pattern.compile("\\*\\d+\r\n\\$");
+    private static final int POSTGRES_MAJOR_VERSION = 3;
+    private static final int MAX_POSTGRES_STARTUP_BYTES = 10_000;
+    /** The major version in the requests for TLS and GSSAPI encryption, which precede the start-up. */
+    private static final int POSTGRES_NEGOTIATION_VERSION = 1234;
+
+    private final PendingRequests pending;
+    private final Framer bursts;
+    private Framer framer;
+    /** Null once the protocol is known. */
+    private @Nullable EarlyData earlyData = new EarlyData(Unpooled.buffer(0), Unpooled.buffer(0));
+
+    /** An HTTP/2 server may send its settings before the client's preface. */
+    private record EarlyData(ByteBuf fromClient, ByteBuf fromServer) {}
+
+    public DetectingFramer(RequestListener listener) {
+        pending = new PendingRequests(listener);
+        bursts = new BurstFramer(pending);
+        framer = bursts;
+    }
+
+    @Override
+    public boolean readClientData(ByteBuf data) {
+        try {
+            if (earlyData != null) {
+                detectProtocol(earlyData, data);
+            }
+            return framer.readClientData(data);
+        } catch (RuntimeException e) {
+            return fallBackToBursts(e).readClientData(data);
+        }
+    }
+
+    @Override
+    public boolean readServerData(ByteBuf data) {
+        if (earlyData != null) {
+            earlyData.fromServer().writeBytes(data, data.readerIndex(), data.readableBytes());
+            if (earlyData.fromServer().readableBytes() > MAX_EARLY_SERVER_BYTES) {
+                earlyData = null;
+            }
+        }
+        try {
+            return framer.readServerData(data);
+        } catch (RuntimeException e) {
+            return fallBackToBursts(e).readServerData(data);
+        }
+    }
+
+    @Override
+    public boolean mayConfirmCommit() {
+        return framer.mayConfirmCommit();
+    }
+
+    @Override
+    public void endRequests() {
+        pending.close();
+    }
+
+    private void detectProtocol(EarlyData early, ByteBuf data) {
+        ByteBuf signature = early.fromClient();
+        int previousBytes = signature.readableBytes();
+        signature.writeBytes(data, data.readerIndex(), Math.min(data.readableBytes(), SIGNATURE_BYTES - previousBytes));
+        if (signature.readableBytes() < SIGNATURE_BYTES) {
+            return;
+        }
+        if (signature.getInt(0) == SIGNATURE_BYTES
+                && signature.getShort(Integer.BYTES) == POSTGRES_NEGOTIATION_VERSION) {
+            signature.clear();
+            return;
+        }
+        earlyData = null;
+        Function<PendingRequests, Framer> constructor = findFramer(signature);
+        if (constructor != null) {
+            pending.endAllRequests();
+            framer = constructor.apply(pending);
+            framer.readClientData(signature.slice(0, previousBytes));
+            if (framer instanceof Http2Framer) {
+                framer.readServerData(early.fromServer());
+            }
+        }
+    }
+
+    private static @Nullable Function<PendingRequests, Framer> findFramer(ByteBuf signature) {
+        String text = signature.toString(StandardCharsets.ISO_8859_1);
+        if (text.equals(HTTP2_SIGNATURE)) {
+            return Http2Framer::new;
+        }
+        if (HTTP1_SIGNATURE.matcher(text).lookingAt()) {
+            return Http1Framer::new;
+        }
+        if (RESP_SIGNATURE.matcher(text).lookingAt()) {
+            return RespFramer::new;
+        }
+        boolean isPostgres = signature.getUnsignedInt(0) <= MAX_POSTGRES_STARTUP_BYTES
+                && signature.getShort(Integer.BYTES) == POSTGRES_MAJOR_VERSION;
+        return isPostgres ? PostgresFramer::new : null;
+    }
+
+    private Framer fallBackToBursts(RuntimeException cause) {
+        LOG.debug(
+                "{} failed, so its connection is framed as bursts",
+                framer.getClass().getSimpleName(),
+                cause);
+        pending.endAllRequests();
+        framer = bursts;
+        return framer;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.effectcert.proxy.framing;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Finds the requests and replies in the traffic of one connection. It must see all data of each direction, in order,
+ * and changes no buffer. The defaults count all data as a message.
+ */
+public interface Framer {
+    Framer NONE = new Framer() {};
+
+    /** Returns whether {@code data} holds part of a request, and not only, for example, an HTTP/2 ping. */
+    default boolean readClientData(ByteBuf data) {
+        return true;
+    }
+
+    /** Returns whether {@code data} holds part of a message that the client may be waiting for. */
+    default boolean readServerData(ByteBuf data) {
+        return true;
+    }
+
+    /** Returns whether the latest server data can be the confirmation of a commit. */
+    default boolean mayConfirmCommit() {
+        return true;
+    }
+
+    /** Ends the pending requests, because no reply can arrive any more. */
+    default void endRequests() {}
+}

@@ -1,0 +1,66 @@
+package dev.effectcert.proxy.framing;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** The unanswered requests of one connection, oldest first. */
+final class PendingRequests {
+    private static final int MAX_COUNT = 16 * 1024;
+
+    private final Deque<Request> requests = new ArrayDeque<>();
+    private final RequestListener listener;
+    private boolean isClosed;
+
+    PendingRequests(RequestListener listener) {
+        this.listener = listener;
+    }
+
+    Request startRequest(Request request) {
+        FramingException.require(requests.size() < MAX_COUNT, "too many unanswered requests");
+        if (!isClosed) {
+            requests.add(request);
+            listener.onRequestStarted(request);
+        }
+        return request;
+    }
+
+    @Nullable
+    Request getOldest() {
+        return requests.peek();
+    }
+
+    boolean isEmpty() {
+        return requests.isEmpty();
+    }
+
+    /** Has no effect if {@code request} is null or has ended. */
+    void endRequest(@Nullable Request request) {
+        if (request != null && requests.remove(request)) {
+            listener.onRequestEnded(request);
+        }
+    }
+
+    /** Ends the requests that started after {@code request}, and returns false if that one has ended. */
+    boolean endRequestsAfter(Request request) {
+        if (!requests.contains(request)) {
+            return false;
+        }
+        while (!request.equals(requests.getLast())) {
+            listener.onRequestEnded(requests.removeLast());
+        }
+        return true;
+    }
+
+    void endAllRequests() {
+        while (!requests.isEmpty()) {
+            listener.onRequestEnded(requests.remove());
+        }
+    }
+
+    /** Ends all requests, and ignores later ones. */
+    void close() {
+        isClosed = true;
+        endAllRequests();
+    }
+}

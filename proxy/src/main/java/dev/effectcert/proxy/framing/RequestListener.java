@@ -1,0 +1,11 @@
+package dev.effectcert.proxy.framing;
+
+/** Observes the requests that a {@link DetectingFramer} finds. The defaults ignore them. */
+public interface RequestListener {
+    RequestListener NONE = new RequestListener() {};
+
+    default void onRequestStarted(Request request) {}
+
+    /** Called once for each started request, when its reply has been read or its connection has ended. */
+    default void onRequestEnded(Request request) {}
+}

@@ -1,0 +1,32 @@
+package dev.effectcert.proxy.framing;
+
+import java.util.regex.Pattern;
+
+/** Removes from a request's text what differs between requests of one kind. */
+final class Shapes {
+    static final int MAX_LENGTH = 120;
+
+    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final Pattern ID =
+            Pattern.compile("(?<!\\p{Alnum})(\\p{Alpha}*+\\d\\p{Alnum}*+|\\p{XDigit}{8,}+(?!\\p{Alnum}))");
+    private static final Pattern ID_SEQUENCE = Pattern.compile("[-$]?\\?(?:[-+.,:$ ]*+\\?)*+");
+    private static final Pattern UNPRINTABLE = Pattern.compile("[^!-~]+");
+
+    private Shapes() {}
+
+    /** Replaces each number, hexadecimal id, word with a digit, or list of those with one question mark. */
+    static String removeIds(String text) {
+        String printable = UNPRINTABLE.matcher(text).replaceAll(" ").strip();
+        String replaced = ID.matcher(UUID.matcher(printable).replaceAll("?")).replaceAll("?");
+        return ID_SEQUENCE.matcher(replaced).replaceAll("?");
+    }
+
+    /** A hash replaces the end of a long shape, so that statements with a common prefix stay distinct. */
+    static String limitLength(String shape) {
+        if (shape.length() <= MAX_LENGTH) {
+            return shape;
+        }
+        String suffix = "... #%08x".formatted(shape.hashCode());
+        return shape.substring(0, MAX_LENGTH - suffix.length()) + suffix;
+    }
+}

@@ -1,0 +1,112 @@
+package dev.effectcert.proxy;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.protocol.EnvironmentVariables;
+import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.HostSpec;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.ServiceSpec;
+import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.transport.Address;
+import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.JsonClient;
+import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.VertxRuntime;
+import io.netty.util.NetUtil;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** A link proxy for an engine with one service, and the events that are recorded around it. */
+public final class LinkFixture implements Recorder, AutoCloseable {
+    public static final String SERVICE_PORT = EnvironmentVariables.getServicePortName("store");
+    public static final String CLAIM_PORT = EnvironmentVariables.getClaimPortName("store");
+    public static final LinkTarget STORE = new LinkTarget.Service("store");
+
+    private static final Vertx VERTX = VertxRuntime.createVertx(2);
+    private static final Credentials CREDENTIALS = Credentials.generateRandom();
+
+    public final Map<LinkTarget, Route> routes = new ConcurrentHashMap<>();
+    public final Queue<Event> events = new ConcurrentLinkedQueue<>();
+    public final Plan plan;
+    public final LinkProxy proxy;
+    private final JsonClient client;
+    private final JsonServer server;
+
+    public LinkFixture(Profile profile, boolean claimLink, Capability... capabilities) {
+        this(profile, claimLink, CREDENTIALS, capabilities);
+    }
+
+    LinkFixture(Profile profile, boolean claimLink, Credentials credentials, Capability... capabilities) {
+        Duration timeout = Duration.ofSeconds(2);
+        plan = Plan.create(
+                1,
+                profile,
+                new Manifest(
+                        "test",
+                        null,
+                        Guarantee.EXACTLY_ONCE,
+                        List.of(),
+                        List.of(capabilities),
+                        new Timings(timeout, timeout.multipliedBy(2), timeout, timeout, null),
+                        new HostSpec(List.of("host"), Map.of(), 4, timeout),
+                        List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), claimLink, timeout))));
+        client = new JsonClient(VERTX, credentials);
+        server = new JsonServer(VERTX, credentials, Address.ofLoopback(0));
+        proxy = new LinkProxy(plan, "run-1", routes::get, client, this);
+    }
+
+    public static Socket connectLink(HostLinks links, String portVariable) throws IOException {
+        Socket socket = new Socket(
+                NetUtil.LOCALHOST4, Integer.parseInt(links.getEnvironment().get(portVariable)));
+        socket.setSoTimeout(20_000);
+        socket.setTcpNoDelay(true);
+        return socket;
+    }
+
+    Route startTunnel() {
+        new TunnelServer(server).register(proxy);
+        return new Route.Remote(server.start());
+    }
+
+    void breakTunnels() {
+        server.close();
+    }
+
+    public <T> List<T> listEvents(Class<T> type) {
+        return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    @Override
+    public void recordEvent(Event event) {
+        events.add(event);
+    }
+
+    @Override
+    public CompletableFuture<Void> flushRecords() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public long getTimeNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void close() {
+        proxy.close();
+        client.close();
+        server.close();
+    }
+}

@@ -1,0 +1,14 @@
+package dev.effectcert.supervisor.engine;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A command of the manifest, with its placeholders not yet expanded.
+ *
+ * @param processName names the directories and the log, such as {@code host-3}
+ * @param environment the manifest's own variables
+ * @param variables the contract's variables that are particular to this process
+ */
+public record EngineCommand(
+        String processName, List<String> command, Map<String, String> environment, Map<String, String> variables) {}

@@ -1,0 +1,94 @@
+package dev.effectcert.supervisor.engine;
+
+import dev.effectcert.protocol.EnvironmentVariables;
+import dev.effectcert.protocol.manifest.Placeholders;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
+import dev.effectcert.supervisor.sandbox.Sandbox;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The only class that starts an engine's code. Closing it kills every process that it started. Thread-safe. */
+public final class EngineLauncher implements AutoCloseable {
+    private static final long MAX_OUTPUT_BYTES = 16 << 20;
+
+    private final Path buildDirectory;
+    private final RunDirectory runDirectory;
+    private final Sandbox sandbox;
+    private final int hostCount;
+    private final Set<ProcessGroup> processes = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    public EngineLauncher(Path buildDirectory, RunDirectory runDirectory, Sandbox sandbox, int hostCount) {
+        this.sandbox = sandbox;
+        this.buildDirectory = buildDirectory;
+        this.runDirectory = runDirectory;
+        this.hostCount = hostCount;
+    }
+
+    ProcessGroup launchProcess(EngineCommand command) {
+        ProcessGroup process;
+        try {
+            process = ProcessGroup.start(createSpec(command));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot launch " + command.processName() + ": " + e.getMessage(), e);
+        }
+        processes.add(process);
+        var _ = process.onExit().thenRun(() -> processes.remove(process));
+        if (closed) {
+            process.close();
+            throw new CancellationException("the launcher is closed");
+        }
+        return process;
+    }
+
+    /** The message quotes the command before expansion, because an expanded one can hold the gateway token. */
+    EngineStartException createStartException(EngineCommand command, String problem) {
+        String output = runDirectory.readOutputTail(command.processName()).replaceAll("[\\p{Cc}&&[^\n\t]]", "?");
+        return new EngineStartException("%s %s\n  command: %s\n  last output:%s"
+                .formatted(
+                        command.processName(),
+                        problem,
+                        String.join(" ", command.command()),
+                        output.isBlank() ? " none" : "\n" + output.indent(4).stripTrailing()));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            processes.forEach(process -> executor.execute(process::close));
+        }
+    }
+
+    private ProcessSpec createSpec(EngineCommand command) throws IOException {
+        String name = command.processName();
+        Path dataDirectory = runDirectory.createDataDirectory(name);
+        Path logDirectory = runDirectory.createLogDirectory(name);
+        Map<String, String> variables = new HashMap<>(command.variables());
+        variables.put(EnvironmentVariables.DATA_DIRECTORY, dataDirectory.toString());
+        variables.put(EnvironmentVariables.LOG_DIRECTORY, logDirectory.toString());
+        variables.put(
+                EnvironmentVariables.JAVA,
+                Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        variables.put(EnvironmentVariables.HOST_COUNT, Integer.toString(hostCount));
+        Map<String, String> environment = sandbox.createBaseEnvironment();
+        command.environment().forEach((key, value) -> environment.put(key, Placeholders.expandText(value, variables)));
+        environment.putAll(variables);
+        List<String> arguments = command.command().stream()
+                .map(argument -> Placeholders.expandText(argument, variables))
+                .toList();
+        ProcessSpec spec = new ProcessSpec(
+                arguments, environment, buildDirectory, runDirectory.getOutputFile(name), MAX_OUTPUT_BYTES);
+        return sandbox.confineProcess(spec, List.of(dataDirectory, logDirectory));
+    }
+}

@@ -1,0 +1,160 @@
+package dev.effectcert.supervisor.engine;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.Routes;
+import dev.effectcert.protocol.Workflow;
+import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.transport.VertxRuntime;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking calls to one host, bounded in time and in response size. Thread-safe. */
+public final class HostClient implements AutoCloseable {
+    static final int MAX_RESPONSE_BYTES = 64 * 1024;
+    private static final int MAX_QUOTED_BYTES = 200;
+    private static final int MAX_CONNECTIONS = 64;
+
+    private final Context eventLoop;
+    private final Duration timeout;
+    private final HttpClient client;
+    // A health check that queued behind other requests would report a stall that the host did not have.
+    private final HttpClient healthClient;
+
+    private record Response(int status, Buffer body) {
+        @Override
+        public String toString() {
+            return "status " + status + ", body '" + body.getString(0, Math.min(body.length(), MAX_QUOTED_BYTES)) + "'";
+        }
+    }
+
+    public HostClient(Vertx vertx, int port, Duration timeout) {
+        this.timeout = timeout;
+        eventLoop = vertx.getOrCreateContext();
+        client = createClient(vertx, port);
+        healthClient = createClient(vertx, port);
+    }
+
+    public void startWorkflow(Workflow workflow) throws HostCallException {
+        callHost(client, Routes.WORKFLOWS, Buffer.buffer(Json.encode(workflow)));
+    }
+
+    public void sendDispatch(Dispatch dispatch) throws HostCallException {
+        callHost(client, Routes.DISPATCHES, Buffer.buffer(Json.encode(dispatch)));
+    }
+
+    /** Returns the status of a workflow of {@code stepCount} steps. Unknown fields are ignored. */
+    public WorkflowStatus getStatus(String workflowId, int stepCount) throws HostCallException {
+        Response response = callHost(client, Routes.WORKFLOWS + "/" + workflowId, null);
+        JsonNode status;
+        try {
+            status = Json.MAPPER.readTree(response.body().getBytes());
+        } catch (IOException e) {
+            throw new HostCallException("the workflow status is not JSON: " + response);
+        }
+        if (!status.path("completed").isBoolean()) {
+            throw new HostCallException("the workflow status has no boolean 'completed': " + response);
+        }
+        JsonNode abandoned = status.path("abandonedSteps");
+        boolean listsSteps = abandoned.isArray()
+                && abandoned
+                        .valueStream()
+                        .allMatch(step -> step.isInt() && step.intValue() >= 0 && step.intValue() < stepCount);
+        if (status.hasNonNull("abandonedSteps") && !listsSteps) {
+            throw new HostCallException(
+                    "'abandonedSteps' is not an array of step indexes below " + stepCount + ": " + response);
+        }
+        return new WorkflowStatus(
+                status.path("completed").booleanValue(),
+                abandoned.valueStream().map(JsonNode::intValue).distinct().toList());
+    }
+
+    public boolean checkHealth() {
+        try {
+            callHost(healthClient, Routes.HEALTH, null);
+            return true;
+        } catch (HostCallException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public void close() {
+        VertxRuntime.awaitResult(Future.join(client.close(), healthClient.close()));
+    }
+
+    private static HttpClient createClient(Vertx vertx, int port) {
+        return vertx.httpClientBuilder()
+                .with(new HttpClientOptions().setDefaultHost("127.0.0.1").setDefaultPort(port))
+                .with(new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS))
+                // A crashed host resets its idle connections, which is no error.
+                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                .build();
+    }
+
+    /** Sends POST with {@code body}, or GET without one, and requires a 2xx status. */
+    private Response callHost(HttpClient pool, String path, @Nullable Buffer body) throws HostCallException {
+        RequestOptions options = new RequestOptions()
+                .setMethod(body == null ? HttpMethod.GET : HttpMethod.POST)
+                .setURI(path)
+                .setConnectTimeout(timeout.toMillis());
+        Promise<Response> result = Promise.promise();
+        eventLoop.runOnContext(_ -> {
+            long timerId = eventLoop
+                    .owner()
+                    .setTimer(
+                            timeout.toMillis(),
+                            _ -> result.tryFail("no response within " + timeout.toMillis() + " ms"));
+            result.future().onComplete(_ -> eventLoop.owner().cancelTimer(timerId));
+            pool.request(options).onComplete(request -> sendRequest(request, body, result), result::tryFail);
+        });
+        Response response = VertxRuntime.awaitResult(result.future().otherwiseEmpty());
+        if (response == null || response.status() / 100 != 2) {
+            throw new HostCallException(
+                    options.getMethod() + " " + path + ": "
+                            + (response == null ? result.future().cause().getMessage() : response),
+                    response == null ? 0 : response.status());
+        }
+        return response;
+    }
+
+    private static void sendRequest(HttpClientRequest request, @Nullable Buffer body, Promise<Response> result) {
+        request.exceptionHandler(result::tryFail);
+        result.future().onFailure(_ -> request.connection().close());
+        if (!result.future().failed()) {
+            Future<HttpClientResponse> response = body == null
+                    ? request.send()
+                    : request.putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                            .send(body);
+            response.onComplete(head -> readBody(head, result), result::tryFail);
+        }
+    }
+
+    private static void readBody(HttpClientResponse response, Promise<Response> result) {
+        Buffer body = Buffer.buffer();
+        response.exceptionHandler(result::tryFail);
+        response.endHandler(_ -> result.tryComplete(new Response(response.statusCode(), body)));
+        response.handler(chunk -> {
+            if (body.length() + chunk.length() > MAX_RESPONSE_BYTES) {
+                result.tryFail("the response body exceeds " + MAX_RESPONSE_BYTES + " bytes");
+            } else {
+                body.appendBuffer(chunk);
+            }
+        });
+    }
+}

@@ -1,0 +1,148 @@
+package dev.effectcert.supervisor.engine;
+
+import dev.effectcert.supervisor.sandbox.Isolation;
+import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.sandbox.SandboxPaths;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The data directories and the logs of one run's hosts and services. Thread-safe. */
+public final class RunDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RunDirectory.class);
+    private static final int MAX_LOG_FILES = 10_000;
+    private static final long MAX_DOWNLOAD_BYTES_PER_FILE = 1 << 30;
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final int TAIL_BYTES = 4096;
+    private static final int TAIL_LINES = 20;
+
+    private final Path root;
+    /** The output of each process, which the agent writes. It is outside the sandbox, so it never holds a link. */
+    private final Path output;
+
+    private final Path logs;
+    private final Path data;
+
+    public RunDirectory(Path root) {
+        try {
+            this.root = Files.createDirectories(root).toRealPath();
+            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create " + root, e);
+        }
+        output = createDirectory(this.root.resolve("output"));
+        logs = createDirectory(this.root.resolve("logs"));
+        data = createDirectory(this.root.resolve("data"));
+    }
+
+    /** Opens a sandbox that contains {@code buildDirectory} and this run's data and log directories. */
+    public Sandbox openSandbox(Isolation isolation, Path buildDirectory, int hostCount) {
+        try {
+            return isolation.openSandbox(
+                    new SandboxPaths(buildDirectory, data, logs, createDirectory(root.resolve("sandbox"))), hostCount);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    /**
+     * Maps each log's relative path to the number of bytes to download: {@code NAME.log} for a process's output, and
+     * {@code NAME/...} for the files in its log directory. Symbolic links and special files are left out.
+     */
+    public Map<String, Long> listLogs() {
+        Map<String, Long> sizes = new TreeMap<>();
+        for (Path directory : List.of(output, logs)) {
+            try (Stream<Path> files =
+                    Files.find(directory, Integer.MAX_VALUE, (_, attributes) -> attributes.isRegularFile())) {
+                files.filter(file -> Files.isReadable(file)
+                                && file.equals(
+                                        resolveLog(directory.relativize(file).toString())))
+                        .limit(MAX_LOG_FILES)
+                        .forEach(file -> sizes.put(
+                                directory.relativize(file).toString(),
+                                Math.min(file.toFile().length(), MAX_DOWNLOAD_BYTES_PER_FILE)));
+            } catch (IOException | UncheckedIOException | InvalidPathException e) {
+                // The engine controls names and permissions here, and must not be able to fail the call.
+                LOG.warn("Cannot list all of {}: {}", directory, e.toString());
+            }
+        }
+        return sizes;
+    }
+
+    /**
+     * Reads a chunk of the log at the relative {@code path}. The chunk is empty at the end of the file. Close the sandbox
+     * first, so that no process can replace a directory with a link after the check.
+     */
+    public byte[] readLog(String path, long offset) {
+        try {
+            Path file = resolveLog(path);
+            if (Path.of(path).isAbsolute() || !file.toRealPath().equals(file) || !Files.isRegularFile(file)) {
+                throw new IllegalArgumentException(
+                        "path '" + path + "' is a link, a special file or outside the log directory");
+            }
+            try (SeekableByteChannel channel = Files.newByteChannel(file, LinkOption.NOFOLLOW_LINKS);
+                    InputStream input = Channels.newInputStream(channel.position(offset))) {
+                return input.readNBytes(CHUNK_BYTES);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the log '" + path + "'", e);
+        }
+    }
+
+    /** Deletes the directory and its contents. */
+    @Override
+    public void close() throws IOException {
+        PathUtils.deleteDirectory(root);
+    }
+
+    Path createDataDirectory(String processName) {
+        return createDirectory(data.resolve(processName));
+    }
+
+    Path createLogDirectory(String processName) {
+        return createDirectory(logs.resolve(processName));
+    }
+
+    Path getOutputFile(String processName) {
+        return output.resolve(processName + ".log");
+    }
+
+    String readOutputTail(String processName) {
+        Path file = getOutputFile(processName);
+        byte[] tail =
+                readLog(file.getFileName().toString(), Math.max(0, file.toFile().length() - TAIL_BYTES));
+        List<String> lines = new String(tail, StandardCharsets.UTF_8).lines().toList();
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - TAIL_LINES), lines.size()));
+    }
+
+    private Path resolveLog(String path) {
+        return (path.contains("/") ? logs : output).resolve(path);
+    }
+
+    /** Leaves an existing entry as it is, even if the engine has replaced the directory with a link. */
+    private static Path createDirectory(Path directory) {
+        try {
+            return Files.createDirectory(directory);
+        } catch (FileAlreadyExistsException _) {
+            return directory;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create " + directory, e);
+        }
+    }
+}

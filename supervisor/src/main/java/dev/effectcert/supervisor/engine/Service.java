@@ -1,0 +1,100 @@
+package dev.effectcert.supervisor.engine;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.protocol.EnvironmentVariables;
+import dev.effectcert.protocol.manifest.ServiceSpec;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.task.Deadline;
+import dev.effectcert.supervisor.task.TaskScope;
+import dev.effectcert.supervisor.task.Waits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A process that all hosts share, such as the engine's database. */
+public final class Service extends Supervisor {
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+    private static final Duration READINESS_COMMAND_DELAY = Duration.ofMillis(100);
+
+    private final ServiceSpec spec;
+    private final EngineLauncher launcher;
+    private final Recorder recorder;
+    private final Map<String, String> variables = new HashMap<>();
+
+    /** A service reaches {@code earlierServices} directly, since faults apply only to the links of hosts. */
+    public Service(
+            ServiceSpec spec,
+            List<Service> earlierServices,
+            EngineLauncher launcher,
+            TaskScope tasks,
+            Recorder recorder) {
+        super(launcher, tasks, spec.startTimeout());
+        this.spec = spec;
+        this.launcher = launcher;
+        this.recorder = recorder;
+        variables.put(EnvironmentVariables.PORT, Integer.toString(getPort()));
+        for (Service earlier : earlierServices) {
+            String port = Integer.toString(earlier.getPort());
+            variables.put(EnvironmentVariables.getServicePortName(earlier.getName()), port);
+            if (earlier.spec.claimLink()) {
+                variables.put(EnvironmentVariables.getClaimPortName(earlier.getName()), port);
+            }
+        }
+    }
+
+    public String getName() {
+        return spec.name();
+    }
+
+    @Override
+    protected EngineCommand prepareStart(int incarnation) {
+        return createCommand(spec.command());
+    }
+
+    @Override
+    protected boolean checkReadiness(Deadline deadline) {
+        if (spec.readinessCommand().isEmpty()) {
+            return acceptsConnection();
+        }
+        try (ProcessGroup probe = launcher.launchProcess(createCommand(spec.readinessCommand()))) {
+            if (Waits.awaitCompletion(probe.onExit(), deadline.getRemainingTime())
+                    && Waits.awaitResult(probe.onExit()) == 0) {
+                return true;
+            }
+        }
+        Waits.sleepFor(READINESS_COMMAND_DELAY);
+        return false;
+    }
+
+    @Override
+    protected void onReady(Incarnation incarnation) {
+        recorder.recordEvent(new ServiceReady(getName()));
+    }
+
+    @Override
+    protected void onExit(int incarnation, int exitCode, boolean requested) {
+        if (!requested) {
+            recorder.recordEvent(new ServiceExited(getName(), exitCode));
+        }
+    }
+
+    private EngineCommand createCommand(List<String> command) {
+        return new EngineCommand("service-" + getName(), command, spec.environment(), variables);
+    }
+
+    private boolean acceptsConnection() {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), getPort()), CONNECT_TIMEOUT_MS);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

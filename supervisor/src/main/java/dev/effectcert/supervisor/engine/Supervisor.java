@@ -1,0 +1,162 @@
+package dev.effectcert.supervisor.engine;
+
+import dev.effectcert.supervisor.task.Deadline;
+import dev.effectcert.supervisor.task.TaskScope;
+import dev.effectcert.supervisor.task.Waits;
+import dev.effectcert.transport.PortReservation;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one host or service running, and restarts it a bounded number of times when it exits by itself.
+ *
+ * <p>Only the holder of the reservation (a fault, a restart or the shutdown) may signal or start the process.
+ */
+public abstract class Supervisor implements AutoCloseable {
+    static final int MAX_START_ATTEMPTS = 3;
+    static final int MAX_UNREQUESTED_EXITS = 20;
+    private static final Duration START_RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration READINESS_INTERVAL = Duration.ofMillis(25);
+
+    private final EngineLauncher launcher;
+    private final TaskScope tasks;
+    private final Duration startTimeout;
+    private final PortReservation port = PortReservation.reserve();
+    private final Semaphore reservation = new Semaphore(1);
+    private final AtomicInteger unrequestedExitCount = new AtomicInteger();
+    private volatile @Nullable Incarnation current;
+    private volatile boolean shutDown;
+
+    protected Supervisor(EngineLauncher launcher, TaskScope tasks, Duration startTimeout) {
+        this.launcher = launcher;
+        this.tasks = tasks;
+        this.startTimeout = startTimeout;
+    }
+
+    /** Called just before each start of the process. */
+    protected abstract EngineCommand prepareStart(int incarnation);
+
+    protected abstract boolean checkReadiness(Deadline deadline);
+
+    protected abstract void onReady(Incarnation incarnation);
+
+    protected abstract void onExit(int incarnation, int exitCode, boolean requested);
+
+    public int getPort() {
+        return port.getPort();
+    }
+
+    /** Returns whether the process is ready and under no fault. */
+    public boolean isAvailable() {
+        return reservation.availablePermits() > 0 && isReady();
+    }
+
+    /** Reserves the process for a fault if it is available. */
+    public boolean tryReserve() {
+        return isReady() && reservation.tryAcquire();
+    }
+
+    public void releaseReservation() {
+        reservation.release();
+    }
+
+    /** Starts the process, unless it is running or was shut down, and waits until it is ready. */
+    public void ensureRunning() {
+        Waits.acquirePermit(reservation);
+        if (!shutDown && !isReady()) {
+            restoreReadiness();
+        }
+        releaseReservation();
+    }
+
+    /**
+     * Waits for a successful readiness check, and starts the process first if it has exited.
+     *
+     * @throws EngineStartException if the process keeps exiting, or is not ready within its {@code startTimeout}
+     */
+    public void restoreReadiness() {
+        Deadline deadline = Deadline.fromTimeout(startTimeout);
+        Incarnation incarnation = current;
+        for (int attempt = 1; ; attempt++) {
+            if (incarnation == null || incarnation.hasExited()) {
+                incarnation = launchIncarnation(incarnation == null ? 1 : incarnation.getNumber() + 1);
+            }
+            if (awaitReadiness(incarnation, deadline)) {
+                return;
+            }
+            if (attempt == MAX_START_ATTEMPTS) {
+                throw launcher.createStartException(
+                        incarnation.getCommand(),
+                        "exited with code %d before it was ready, in each of %d attempts"
+                                .formatted(incarnation.awaitExit(), attempt));
+            }
+            Waits.sleepFor(START_RETRY_DELAY);
+        }
+    }
+
+    /** Returns the latest incarnation, which may have exited. */
+    public Incarnation getIncarnation() {
+        return Objects.requireNonNull(current, "the process was never started");
+    }
+
+    /** Kills the process and prevents restarts. */
+    public void shutDownProcess() {
+        shutDown = true;
+        Waits.acquirePermit(reservation);
+        getIncarnation().ensureExited();
+        releaseReservation();
+    }
+
+    @Override
+    public void close() {
+        port.close();
+    }
+
+    public boolean isReady() {
+        Incarnation incarnation = current;
+        return incarnation != null && incarnation.isReady();
+    }
+
+    private Incarnation launchIncarnation(int number) {
+        EngineCommand command = prepareStart(number);
+        Incarnation incarnation = new Incarnation(number, command, launcher.launchProcess(command));
+        current = incarnation;
+        tasks.startTask(() -> superviseIncarnation(incarnation));
+        return incarnation;
+    }
+
+    /** Returns false if the process exited first. */
+    private boolean awaitReadiness(Incarnation incarnation, Deadline deadline) {
+        while (!incarnation.hasExited()) {
+            if (checkReadiness(deadline) && incarnation.markReady(() -> onReady(incarnation))) {
+                return true;
+            }
+            if (deadline.hasPassed()) {
+                throw launcher.createStartException(
+                        incarnation.getCommand(),
+                        "was running, but not ready on port %d within its startTimeout of %d s"
+                                .formatted(getPort(), startTimeout.toSeconds()));
+            }
+            Waits.sleepFor(READINESS_INTERVAL);
+        }
+        return false;
+    }
+
+    private void superviseIncarnation(Incarnation incarnation) {
+        boolean needsRestart =
+                incarnation.observeExit((exitCode, requested) -> onExit(incarnation.getNumber(), exitCode, requested));
+        if (!needsRestart) {
+            return;
+        }
+        if (unrequestedExitCount.incrementAndGet() > MAX_UNREQUESTED_EXITS) {
+            throw launcher.createStartException(
+                    incarnation.getCommand(),
+                    "exited by itself more than %d times, last with code %d"
+                            .formatted(MAX_UNREQUESTED_EXITS, incarnation.awaitExit()));
+        }
+        ensureRunning();
+    }
+}

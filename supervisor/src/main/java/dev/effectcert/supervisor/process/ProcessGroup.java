@@ -1,0 +1,236 @@
+package dev.effectcert.supervisor.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A command in its own session, with all of its descendants, including those that left the session. None of them
+ * outlives this JVM or, except during {@link #terminate}, the command's own process (the leader).
+ *
+ * <p>Thread-safe. Methods that send a signal read /proc and block, so they must not run on an event loop.
+ */
+public final class ProcessGroup implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessGroup.class);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+    private static final Duration LOG_DRAIN_TIMEOUT = Duration.ofSeconds(1);
+    private static final AtomicLong GROUP_COUNT = new AtomicLong();
+
+    private final Process leader;
+    private final int leaderPid;
+    /** -1 if the leader exited before this was read. */
+    private final long leaderStartTime;
+
+    private final String marker;
+    private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+    /** Once set, no signal is sent, because the pids may be reused. */
+    private boolean membersExited;
+    /** Set by {@link #terminate}, and completed when no member is left. */
+    private volatile @Nullable CompletableFuture<?> termination;
+    /** The members at the start of the termination, which may lose the parents by which they were found. */
+    private List<ProcessStat> knownMembers = List.of();
+
+    private ProcessGroup(Process leader, String marker) {
+        this.leader = leader;
+        this.marker = marker;
+        leaderPid = Math.toIntExact(leader.pid());
+        leaderStartTime =
+                ProcessStat.findProcess(leaderPid).map(ProcessStat::startTime).orElse(-1L);
+    }
+
+    /** Starts the command. One that cannot be executed exits with 126 or 127, and its log names the cause. */
+    public static ProcessGroup start(ProcessSpec spec) throws IOException {
+        Watchdog.ensureStarted();
+        CappedLog.openFile(spec.logFile()).close();
+        String marker = Watchdog.MARKER_PREFIX + GROUP_COUNT.incrementAndGet() + "/";
+        // A new child leads no group, so setsid executes the command without forking and the pid stays the same.
+        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of("setsid", "--"), spec.command().stream())
+                        .toList())
+                .directory(spec.workingDirectory().toFile())
+                .redirectInput(Path.of("/dev/null").toFile())
+                .redirectErrorStream(true);
+        builder.environment().clear();
+        builder.environment().putAll(spec.environment());
+        builder.environment().put(Watchdog.MARKER_VARIABLE, marker);
+        ProcessGroup group = new ProcessGroup(builder.start(), Watchdog.MARKER_VARIABLE + "=" + marker);
+        try {
+            Watchdog.addGroup(group.leaderPid);
+        } catch (IOException e) {
+            group.killMembers();
+            throw e;
+        } finally {
+            Thread.startVirtualThread(() -> group.superviseLeader(spec));
+        }
+        return group;
+    }
+
+    public long getPid() {
+        return leaderPid;
+    }
+
+    public boolean isAlive() {
+        CompletableFuture<?> pending = termination;
+        return leader.isAlive() || (pending != null && !pending.isDone());
+    }
+
+    /**
+     * Completes with the leader's exit code (128 plus the number of a fatal signal), once every member has
+     * exited and the log is complete.
+     */
+    public CompletableFuture<Integer> onExit() {
+        return exitCode.copy();
+    }
+
+    /** Sends SIGKILL, and returns whether every member was confirmed to have exited. */
+    public boolean kill() {
+        return killMembers() && awaitExit(CONFIRMATION_TIMEOUT);
+    }
+
+    /** Sends SIGSTOP, and returns whether the group is alive and every thread of every member has stopped. */
+    public boolean pause() {
+        return awaitStates(stopMembers(), ProcessStat.STOPPED_OR_EXITED_STATES) && isAlive();
+    }
+
+    /** Sends SIGCONT. */
+    public void resume() {
+        signalMembers(Signal.CONT);
+    }
+
+    /** Begins a {@link Termination}, without waiting for the exit. The members may then outlive the leader. */
+    public synchronized void terminate() {
+        if (termination == null) {
+            knownMembers = findMembers();
+            Termination sequence = new Termination(this::findMembers);
+            sequence.signalNextMembers();
+            termination = CompletableFuture.runAsync(sequence::awaitExit, Thread::startVirtualThread);
+        }
+    }
+
+    /** Sends SIGTERM to every member at once, and SIGKILL after {@code gracePeriod}. Returns whether the exit was confirmed. */
+    public boolean stop(Duration gracePeriod) {
+        // A stopped process handles SIGTERM only once it continues.
+        signalMembers(Signal.TERM, Signal.CONT);
+        return awaitExit(gracePeriod) || kill();
+    }
+
+    @Override
+    public void close() {
+        if (!kill()) {
+            LOG.warn("Process group {} has not exited {} after SIGKILL", leaderPid, CONFIRMATION_TIMEOUT);
+        }
+    }
+
+    private void superviseLeader(ProcessSpec spec) {
+        // A read from a pipe would occupy the carrier of a virtual thread.
+        Thread logWriter = Thread.ofPlatform()
+                .daemon()
+                .name("log-" + leaderPid)
+                .start(() -> CappedLog.copyOutput(leader.getInputStream(), spec));
+        try {
+            leader.waitFor();
+            awaitTermination();
+            while (!killMembers()) {
+                LOG.warn("A member of process group {} has not exited after SIGKILL", leaderPid);
+            }
+            logWriter.join(LOG_DRAIN_TIMEOUT);
+            Watchdog.removeGroup(leaderPid);
+        } catch (IOException | InterruptedException e) {
+            LOG.warn("Cannot unregister process group {}: {}", leaderPid, e.toString());
+        } finally {
+            exitCode.complete(leader.exitValue());
+        }
+    }
+
+    private void awaitTermination() {
+        CompletableFuture<?> pending;
+        // The leader can exit from SIGTERM before terminate has returned.
+        synchronized (this) {
+            pending = termination;
+        }
+        if (pending != null) {
+            pending.join();
+        }
+    }
+
+    private synchronized List<ProcessStat> findMembers() {
+        return membersExited ? List.of() : ProcessTable.findMembers(leaderPid, leaderStartTime, marker, knownMembers);
+    }
+
+    private synchronized boolean killMembers() {
+        // Killing a running parent could orphan a child that it forked after the scan.
+        Collection<ProcessStat> members = stopMembers();
+        members.forEach(member -> Signal.KILL.sendToProcess(member.pid()));
+        membersExited = awaitStates(members, ProcessStat.EXITED_STATES);
+        return membersExited;
+    }
+
+    private synchronized Collection<ProcessStat> stopMembers() {
+        if (membersExited) {
+            return List.of();
+        }
+        // The pid of an exited leader may already name a thread of another process. The handle compares start times.
+        boolean leaderOwnsPid = leader.toHandle().isAlive();
+        if (leaderOwnsPid) {
+            // The leader is named by itself because it may not have created its group yet.
+            Signal.STOP.sendToProcess(leaderPid);
+            Signal.STOP.sendToGroup(leaderPid);
+        }
+        Map<Integer, ProcessStat> members = new HashMap<>();
+        boolean mayHaveForked = true;
+        while (mayHaveForked) {
+            mayHaveForked = false;
+            for (ProcessStat member : findMembers()) {
+                if (members.put(member.pid(), member) == null && !(leaderOwnsPid && member.groupId() == leaderPid)) {
+                    Signal.STOP.sendToProcess(member.pid());
+                    mayHaveForked = true;
+                }
+            }
+        }
+        return members.values();
+    }
+
+    private synchronized void signalMembers(Signal... signals) {
+        if (membersExited) {
+            return;
+        }
+        List<ProcessStat> members = findMembers();
+        for (Signal signal : signals) {
+            signal.sendToGroup(leaderPid);
+            members.stream()
+                    .filter(member -> member.groupId() != leaderPid)
+                    .forEach(member -> signal.sendToProcess(member.pid()));
+        }
+    }
+
+    private boolean awaitExit(Duration timeout) {
+        return exitCode.thenApply(_ -> true)
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    private static boolean awaitStates(Collection<ProcessStat> members, String states) {
+        long deadlineNs = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
+        for (ProcessStat member : members) {
+            while (!member.hasAllThreadsIn(states)) {
+                if (System.nanoTime() - deadlineNs > 0) {
+                    return false;
+                }
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,87 @@
+package dev.effectcert.supervisor.process;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The fields of one /proc/PID/stat file.
+ *
+ * @param startTime clock ticks since boot, which tell a process from a later one with the same {@code pid}
+ * @param caughtSignals a bit for each signal that has a handler, from signal 1
+ */
+record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionId, long startTime, long caughtSignals) {
+    static final String EXITED_STATES = "ZX";
+    static final String STOPPED_OR_EXITED_STATES = "Tt" + EXITED_STATES;
+
+    static List<ProcessStat> listProcesses() {
+        return readEntries(new File("/proc"));
+    }
+
+    static Optional<ProcessStat> findProcess(int pid) {
+        return readFile(Path.of("/proc/" + pid + "/stat")).map(ProcessStat::parseLine);
+    }
+
+    /** Returns whether every thread is in one of {@code states}, which holds for a process that no longer exists. */
+    boolean hasAllThreadsIn(String states) {
+        List<ProcessStat> threads = readEntries(new File("/proc/" + pid + "/task"));
+        boolean pidReused = threads.stream().anyMatch(thread -> thread.pid == pid && thread.startTime != startTime);
+        return pidReused || threads.stream().allMatch(thread -> states.indexOf(thread.state) >= 0);
+    }
+
+    boolean hasExited() {
+        return hasAllThreadsIn(EXITED_STATES);
+    }
+
+    boolean isSameProcess(ProcessStat other) {
+        return pid == other.pid && startTime == other.startTime;
+    }
+
+    /** Returns the file name in the first argument, which for a script is that of its interpreter. */
+    String readProgramName() {
+        String program =
+                readFile(Path.of("/proc/" + pid + "/cmdline")).orElse("").split("\0", 2)[0];
+        return program.substring(program.lastIndexOf('/') + 1);
+    }
+
+    boolean hasInEnvironment(String text) {
+        return readFile(Path.of("/proc/" + pid + "/environ")).orElse("").contains(text);
+    }
+
+    private static List<ProcessStat> readEntries(File directory) {
+        return Stream.ofNullable(directory.list())
+                .flatMap(Arrays::stream)
+                .filter(name -> Character.isDigit(name.charAt(0)))
+                .flatMap(name -> readFile(directory.toPath().resolve(name, "stat")).stream())
+                .map(ProcessStat::parseLine)
+                .toList();
+    }
+
+    private static ProcessStat parseLine(String line) {
+        // The command name may contain spaces and parentheses.
+        String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 33);
+        return new ProcessStat(
+                Integer.parseInt(line.substring(0, line.indexOf(' '))),
+                fields[0].charAt(0),
+                Integer.parseInt(fields[1]),
+                Integer.parseInt(fields[2]),
+                Integer.parseInt(fields[3]),
+                Long.parseLong(fields[19]),
+                Long.parseUnsignedLong(fields[31]));
+    }
+
+    private static Optional<String> readFile(Path file) {
+        try {
+            return Optional.of(Files.readString(file, StandardCharsets.ISO_8859_1));
+        } catch (IOException _) {
+            // The process has exited, or belongs to another user.
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.effectcert.supervisor.process;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Finds the processes of a group in /proc. Concurrent callers share one scan. */
+public final class ProcessTable {
+    /** An orphan is adopted by init, by a subreaper among this JVM's ancestors, or by a sandbox's init. */
+    private static final Set<Integer> ADOPTER_PIDS = findAdopterPids();
+
+    private static List<ProcessStat> lastScan = List.of();
+    private static long lastScanStartNs = System.nanoTime();
+
+    private ProcessTable() {}
+
+    /** Registers the init process of a PID namespace in which groups run. */
+    public static void addAdopter(ProcessHandle init) {
+        ADOPTER_PIDS.add(Math.toIntExact(init.pid()));
+    }
+
+    public static void removeAdopter(ProcessHandle init) {
+        ADOPTER_PIDS.remove(Math.toIntExact(init.pid()));
+    }
+
+    /**
+     * Returns the leader, {@code knownMembers}, the orphans whose environment contains {@code marker}, and, transitively, their children and
+     * the processes in their sessions. The marker alone would miss programs that overwrite their environment, as
+     * PostgreSQL does. A process that has {@code leaderPid} but not {@code leaderStartTime} is unrelated.
+     */
+    static List<ProcessStat> findMembers(
+            int leaderPid, long leaderStartTime, String marker, List<ProcessStat> knownMembers) {
+        List<ProcessStat> processes = scanProcesses(System.nanoTime());
+        Set<Integer> pids = new HashSet<>();
+        // The kernel reuses the pid of an exited leader only once its session is empty.
+        if (processes.stream()
+                .noneMatch(process -> process.pid() == leaderPid && process.startTime() != leaderStartTime)) {
+            pids.add(leaderPid);
+        }
+        for (ProcessStat process : processes) {
+            if (knownMembers.stream().anyMatch(process::isSameProcess)
+                    || (ADOPTER_PIDS.contains(process.parentPid()) && process.hasInEnvironment(marker))) {
+                pids.add(process.pid());
+            }
+        }
+        boolean changed = true;
+        while (changed) {
+            changed = false;
+            for (ProcessStat process : processes) {
+                if (pids.contains(process.parentPid()) || pids.contains(process.sessionId())) {
+                    changed |= pids.add(process.pid());
+                }
+            }
+        }
+        return processes.stream()
+                .filter(process -> pids.contains(process.pid()))
+                .toList();
+    }
+
+    /** Returns the processes that are no older than this JVM, from a scan that began after {@code requestNs}. */
+    private static synchronized List<ProcessStat> scanProcesses(long requestNs) {
+        if (lastScanStartNs - requestNs <= 0) {
+            lastScanStartNs = System.nanoTime();
+            List<ProcessStat> processes = ProcessStat.listProcesses();
+            long ownStartTime = processes.stream()
+                    .filter(process -> process.pid() == ProcessHandle.current().pid())
+                    .findFirst()
+                    .orElseThrow()
+                    .startTime();
+            lastScan = processes.stream()
+                    .filter(process -> process.startTime() >= ownStartTime)
+                    .toList();
+        }
+        return lastScan;
+    }
+
+    private static Set<Integer> findAdopterPids() {
+        Set<Integer> pids = ConcurrentHashMap.newKeySet();
+        pids.add(1);
+        Stream.iterate(
+                        ProcessHandle.current().parent(),
+                        Optional::isPresent,
+                        process -> process.flatMap(ProcessHandle::parent))
+                .forEach(process ->
+                        pids.add(Math.toIntExact(process.orElseThrow().pid())));
+        return pids;
+    }
+}

@@ -1,0 +1,131 @@
+package dev.effectcert.supervisor.sandbox;
+
+import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.protocol.config.FieldChecks;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the sandboxes of an agent. Immutable. */
+public final class Isolation {
+    public static final Isolation DISABLED = new Isolation(IsolationConfig.DISABLED, List.of());
+    static final FieldChecks CONFIG_CHECKS = new FieldChecks("lab config");
+
+    private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
+    private static final List<String> SYSTEM_PATHS =
+            List.of("/usr", "/bin", "/sbin", "/lib", "/lib64", "/etc/ssl/certs", "/sys/devices/system/cpu");
+    /** An allowlist, because /etc may hold credentials that the agent's user can read. */
+    private static final String ETC_GLOB = "{alternatives,hosts,java*,ld.so.cache,locale.alias,localtime,nsswitch.conf,"
+            + "os-release,protocols,python3*,services}";
+
+    private static final int PROBE_TIMEOUT_SECONDS = 60;
+    private static final String REQUIREMENTS = """
+            Isolation needs bash, coreutils 8.30 or later, and util-linux 2.38 or later (Debian: apt-get install util-linux mount).
+            A root agent needs CAP_SYS_ADMIN and a world-readable JDK. Any other agent needs unprivileged user namespaces:
+            sysctl user.max_user_namespaces above 0 and, where they exist, kernel.unprivileged_userns_clone=1 and
+            kernel.apparmor_restrict_unprivileged_userns=0.
+            To run trusted builds unconfined instead, set "isolation: {enabled: false}" in the lab config.""";
+
+    private final IsolationConfig config;
+    private final List<Path> readOnlyPaths;
+
+    private Isolation(IsolationConfig config, List<Path> readOnlyPaths) {
+        this.config = config;
+        this.readOnlyPaths = readOnlyPaths;
+    }
+
+    /**
+     * Runs a command in a trial sandbox below {@code dataDirectory}, unless {@code config} disables isolation.
+     *
+     * @param config null for the defaults
+     * @param privatePaths the lab's files and directories, which no build may read
+     * @throws InvalidInputException if {@code config} is invalid, or this machine cannot isolate builds
+     */
+    public static Isolation verifySupport(@Nullable IsolationConfig config, Path dataDirectory, List<Path> privatePaths)
+            throws IOException {
+        IsolationConfig settings = Objects.requireNonNullElse(config, IsolationConfig.DEFAULT);
+        if (!settings.enablesSandbox()) {
+            return DISABLED;
+        }
+        Isolation isolation = new Isolation(settings, listReadOnlyPaths(settings));
+        isolation.requireHidden(dataDirectory);
+        for (Path privatePath : privatePaths) {
+            isolation.requireHidden(privatePath);
+        }
+        Path directory =
+                Files.createTempDirectory(Files.createDirectories(dataDirectory).toRealPath(), ".probe-");
+        try {
+            isolation.runProbe(directory);
+        } catch (IOException e) {
+            throw new InvalidInputException(
+                    "this agent cannot isolate builds: " + e.getMessage() + "\n" + REQUIREMENTS, e);
+        } finally {
+            PathUtils.deleteDirectory(directory);
+        }
+        return isolation;
+    }
+
+    /** Opens the sandbox of a run that has {@code hostCount} hosts on this agent. */
+    public Sandbox openSandbox(SandboxPaths paths, int hostCount) throws IOException {
+        return config.enablesSandbox()
+                ? new NamespaceSandbox(paths, readOnlyPaths, config.resolveLimits(hostCount))
+                : Sandbox.UNCONFINED;
+    }
+
+    private static List<Path> listReadOnlyPaths(IsolationConfig config) throws IOException {
+        List<Path> paths = new ArrayList<>(SYSTEM_PATHS.stream().map(Path::of).toList());
+        try (var entries = Files.newDirectoryStream(Path.of("/etc"), ETC_GLOB)) {
+            entries.forEach(paths::add);
+        }
+        paths.add(JAVA_HOME);
+        for (Path path : config.listReadOnlyPaths()) {
+            CONFIG_CHECKS.require(
+                    path.isAbsolute() && Files.exists(path),
+                    "isolation.readOnlyPaths",
+                    path + " must be an absolute path that exists");
+            paths.add(path.normalize());
+        }
+        return paths.stream().filter(Files::exists).distinct().sorted().toList();
+    }
+
+    private void requireHidden(Path privatePath) throws IOException {
+        // Unlike toRealPath, this accepts the path of another machine's node, which does not exist here.
+        Path hidden = privatePath.toFile().getCanonicalFile().toPath();
+        for (Path path : readOnlyPaths) {
+            Path visible = path.toRealPath();
+            CONFIG_CHECKS.require(
+                    !hidden.startsWith(visible) && !visible.startsWith(hidden),
+                    "isolation",
+                    "builds can read %s, which overlaps the lab's %s; move one of them".formatted(path, privatePath));
+        }
+    }
+
+    private void runProbe(Path directory) throws IOException {
+        SandboxPaths paths = new SandboxPaths(
+                JAVA_HOME,
+                Files.createDirectory(directory.resolve("data")),
+                Files.createDirectory(directory.resolve("logs")),
+                Files.createDirectory(directory.resolve("scratch")));
+        Path output = directory.resolve("output");
+        ProcessSpec spec = new ProcessSpec(List.of("bin/java", "-version"), Map.of(), JAVA_HOME, output, 4096);
+        try (Sandbox sandbox = openSandbox(paths, 1);
+                ProcessGroup probe = ProcessGroup.start(sandbox.confineProcess(spec, List.of()))) {
+            if (probe.onExit()
+                            .completeOnTimeout(-1, PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                            .join()
+                    != 0) {
+                throw new IOException("java -version failed in a sandbox: "
+                        + Files.readString(output).strip());
+            }
+        }
+    }
+}

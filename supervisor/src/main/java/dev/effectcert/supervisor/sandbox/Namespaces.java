@@ -1,0 +1,131 @@
+package dev.effectcert.supervisor.sandbox;
+
+import dev.effectcert.supervisor.process.ProcessTable;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.IOUtils;
+
+/**
+ * The mount, PID and IPC namespaces of one sandbox, and its user. Their init process exits when the pipe from this JVM
+ * closes, however the JVM exits. Thread-safe.
+ *
+ * <p>A root agent runs the engine under an unused user id, because a user namespace that maps root would still own
+ * root's files, such as those in /proc/sys. Any other agent maps its own id in a user namespace.
+ */
+final class Namespaces implements AutoCloseable {
+    static final String TOOL_PATH = "/usr/sbin:/usr/bin:/sbin:/bin";
+
+    private static final boolean IS_ROOT = isRootUser();
+    // systemd and Debian's adduser allocate no user in this range.
+    private static final int FIRST_USER_ID = 60_578;
+    private static final int USER_ID_COUNT = 600;
+    private static final AtomicInteger USER_COUNTER =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(USER_ID_COUNT));
+    private static final int EXIT_TIMEOUT_SECONDS = 5;
+
+    private final int userId = FIRST_USER_ID + Math.floorMod(USER_COUNTER.getAndIncrement(), USER_ID_COUNT);
+    private final Process unshare;
+    private final ProcessHandle init;
+
+    record Mount(Path source, Path target, boolean writable) {}
+
+    /** Applies {@code mounts} in order to an empty root file system, which is assembled on {@code mountPoint}. */
+    Namespaces(Path mountPoint, List<Mount> mounts) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(createInitCommand(mountPoint, mounts)).redirectErrorStream(true);
+        builder.environment().clear();
+        builder.environment().put("PATH", TOOL_PATH);
+        unshare = builder.start();
+        init = awaitInit(unshare);
+        ProcessTable.addAdopter(init);
+    }
+
+    /** Returns the sandbox's own /proc, which lists exactly its processes. */
+    Path getProcDirectory() {
+        return Path.of("/proc/" + init.pid() + "/root/proc");
+    }
+
+    boolean isAlive() {
+        return init.isAlive();
+    }
+
+    void grantOwnership(Path directory) throws IOException {
+        if (IS_ROOT) {
+            Files.setAttribute(directory, "unix:uid", userId, LinkOption.NOFOLLOW_LINKS);
+        }
+    }
+
+    /**
+     * Returns the prefix that runs a command in the namespaces without privileges. Only the command's children are in the
+     * PID namespace.
+     */
+    List<String> createEntryCommand() {
+        String entry = IS_ROOT ? "--setuid=%d --setgid=%d".formatted(userId, userId) : "--user --preserve-credentials";
+        return List.of("nsenter --target=%d --mount --pid --ipc --no-fork %s setpriv --no-new-privs --inh-caps=-all --"
+                .formatted(init.pid(), entry)
+                .split(" "));
+    }
+
+    @Override
+    public void close() {
+        init.destroyForcibly();
+        // The kernel kills the other processes at once, but init exits only when the machine's init has reaped them.
+        unshare.onExit()
+                .completeOnTimeout(unshare, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()
+                .destroyForcibly();
+        ProcessTable.removeAdopter(init);
+    }
+
+    private List<String> createInitCommand(Path mountPoint, List<Mount> mounts) throws IOException {
+        List<String> command =
+                new ArrayList<>(List.of("setsid", "unshare", "--mount", "--pid", "--ipc", "--kill-child"));
+        if (!IS_ROOT) {
+            command.addAll(List.of("--map-user=" + userId, "--map-group=" + userId, "--keep-caps"));
+        }
+        String script =
+                IOUtils.resourceToString("/dev/effectcert/supervisor/sandbox/init.bash", StandardCharsets.UTF_8);
+        command.addAll(
+                List.of("bash", "-c", script, "effectcert-sandbox", mountPoint.toString(), Integer.toString(userId)));
+        for (Mount mount : mounts) {
+            command.addAll(List.of(
+                    mount.writable() ? "rw" : "ro",
+                    mount.source().toString(),
+                    mount.target().toString()));
+        }
+        return command;
+    }
+
+    private static ProcessHandle awaitInit(Process unshare) throws IOException {
+        List<String> errors = new ArrayList<>();
+        try (BufferedReader output = unshare.inputReader(StandardCharsets.UTF_8)) {
+            for (String line = output.readLine(); line != null; line = output.readLine()) {
+                if (line.equals("ready")) {
+                    return unshare.children()
+                            .findFirst()
+                            .orElseThrow(() -> new IOException("the sandbox's init process exited"));
+                }
+                errors.add(line);
+            }
+        }
+        unshare.destroyForcibly();
+        throw new IOException("cannot create a sandbox: " + String.join("; ", errors));
+    }
+
+    private static boolean isRootUser() {
+        try {
+            return Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

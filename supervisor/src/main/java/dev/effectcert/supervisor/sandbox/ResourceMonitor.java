@@ -1,0 +1,72 @@
+package dev.effectcert.supervisor.sandbox;
+
+import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** Compares a sandbox's resource usage with its limits, on threads of its own. Thread-safe. */
+final class ResourceMonitor {
+    private static final int SHORT_INTERVAL_MS = 250;
+    private static final int LONG_INTERVAL_MS = 1000;
+    /** One more than the directory traversals, so that they never delay the measurement of memory. */
+    private static final int THREAD_COUNT = 3;
+
+    private final List<Gauge> gauges;
+    private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
+            THREAD_COUNT, Thread.ofPlatform().daemon().name("resource-monitor").factory());
+
+    private record Gauge(String limitName, int limit, int intervalMs, LongSupplier usage) {}
+
+    ResourceMonitor(ResourceLimits limits, SandboxPaths paths, ProcessUsage processes) {
+        gauges = List.of(
+                new Gauge(
+                        "memoryMib",
+                        limits.memoryMib(),
+                        SHORT_INTERVAL_MS,
+                        () -> processes.measureMemoryMib(limits.memoryMib())),
+                new Gauge("threads", limits.threads(), SHORT_INTERVAL_MS, processes::countThreads),
+                new Gauge("openFiles", limits.openFiles(), LONG_INTERVAL_MS, processes::countOpenFiles),
+                new Gauge(
+                        "logMib",
+                        limits.logMib(),
+                        SHORT_INTERVAL_MS,
+                        () -> DiskUsage.measureMib(List.of(paths.logs()), limits.logMib())),
+                new Gauge(
+                        "dataMib",
+                        limits.dataMib(),
+                        LONG_INTERVAL_MS,
+                        () -> DiskUsage.measureMib(List.of(paths.data(), paths.scratch()), limits.dataMib())));
+    }
+
+    void startPolling(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {
+        for (Gauge gauge : gauges) {
+            var _ = executor.scheduleWithFixedDelay(
+                    () -> checkGauge(gauge, limitHandler, failureHandler),
+                    gauge.intervalMs(),
+                    gauge.intervalMs(),
+                    TimeUnit.MILLISECONDS);
+        }
+    }
+
+    void stopPolling() {
+        executor.shutdown();
+    }
+
+    private static void checkGauge(
+            Gauge gauge, Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {
+        try {
+            long usage = gauge.usage().getAsLong();
+            if (usage > gauge.limit()) {
+                limitHandler.accept(new LimitExceeded(
+                        gauge.limitName(),
+                        "the limit is %d, and the usage reached %d".formatted(gauge.limit(), usage)));
+            }
+        } catch (RuntimeException e) {
+            failureHandler.accept(e);
+        }
+    }
+}

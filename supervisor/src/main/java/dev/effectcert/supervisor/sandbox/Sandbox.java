@@ -1,0 +1,36 @@
+package dev.effectcert.supervisor.sandbox;
+
+import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import dev.effectcert.supervisor.process.ProcessSpec;
+import dev.effectcert.transport.TrafficLimits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The environment of one run's hosts and services on this agent. The default methods confine nothing. Thread-safe. */
+public interface Sandbox extends AutoCloseable {
+    Sandbox UNCONFINED = new Sandbox() {};
+
+    /** Returns a spec that runs the command of {@code spec} in the sandbox, with write access to {@code directories}. */
+    default ProcessSpec confineProcess(ProcessSpec spec, List<Path> directories) throws IOException {
+        return spec;
+    }
+
+    /** Returns a mutable map of the general variables, such as PATH and HOME. */
+    default Map<String, String> createBaseEnvironment() {
+        return ProcessSpec.createBaseEnvironment();
+    }
+
+    default TrafficLimits getTrafficLimits() {
+        return TrafficLimits.UNLIMITED;
+    }
+
+    /** Measures resource usage until the sandbox is closed. The handlers are called on the measuring threads. */
+    default void startMonitor(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {}
+
+    /** Kills every process in the sandbox. Idempotent. */
+    @Override
+    default void close() {}
+}

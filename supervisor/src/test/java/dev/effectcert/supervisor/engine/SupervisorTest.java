@@ -1,0 +1,110 @@
+package dev.effectcert.supervisor.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.effectcert.evidence.FakeRecorder;
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.protocol.manifest.ServiceSpec;
+import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.task.TaskScope;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SupervisorTest {
+    private static final ServiceReady READY = new ServiceReady("store");
+    private static final String EXIT_ON_REQUEST =
+            "cd ${EFFECTCERT_DATA_DIRECTORY}; until rm exit 2>/dev/null; do sleep 0.01; done; exit 5";
+
+    @TempDir
+    Path root;
+
+    private final FakeRecorder recorder = new FakeRecorder();
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final TaskScope tasks = new TaskScope(failure::complete);
+    private RunDirectory directory;
+    private EngineLauncher launcher;
+    private Service service;
+
+    @AfterEach
+    void stopService() {
+        tasks.close();
+        launcher.close();
+        service.close();
+    }
+
+    @Test
+    void shouldReportCommandExitCodeAndOutputOfProcessThatDoesNotStart() {
+        createService("echo no license for ${EFFECTCERT_HOST_COUNT} hosts; exit 7", List.of(), 30);
+        assertThatThrownBy(service::ensureRunning)
+                .isInstanceOf(EngineStartException.class)
+                .hasMessageContainingAll(
+                        "service-store exited with code 7", "command: sh -c echo", "no license for 8 hosts");
+        assertThat(recorder.events).hasSize(Supervisor.MAX_START_ATTEMPTS).containsOnly(new ServiceExited("store", 7));
+    }
+
+    @Test
+    void shouldReportProcessThatNeverBecomesReady() {
+        createService("sleep 60", List.of(), 1);
+        assertThatThrownBy(service::ensureRunning)
+                .isInstanceOf(EngineStartException.class)
+                .hasMessageContaining("startTimeout of 1 s");
+    }
+
+    @Test
+    void shouldRestartAfterUnrequestedExitsUpToTheLimit() throws IOException {
+        createService(EXIT_ON_REQUEST, List.of("true"), 30);
+        service.ensureRunning();
+        for (int exitCount = 1; exitCount <= Supervisor.MAX_UNREQUESTED_EXITS; exitCount++) {
+            requestExit();
+            int expectedEventCount = 1 + 2 * exitCount;
+            await().pollInterval(Duration.ofMillis(5)).until(() -> recorder.events.size() == expectedEventCount);
+            assertThat(recorder.events).endsWith(new ServiceExited("store", 5), READY);
+        }
+        requestExit();
+        await().until(failure::isDone);
+        assertThat(failure.join()).isInstanceOf(EngineStartException.class).hasMessageContaining("last with code 5");
+    }
+
+    @Test
+    void shouldLeaveReservedProcessToItsFault() {
+        createService("sleep 60", List.of("true"), 30);
+        service.ensureRunning();
+        assertThat(service.tryReserve()).isTrue();
+        assertThat(service.tryReserve()).isFalse();
+        assertThat(service.getIncarnation().killProcess()).isTrue();
+        assertThat(service.getIncarnation().killProcess()).isFalse();
+        service.restoreReadiness();
+        assertThat(service.isAvailable()).isFalse();
+        service.releaseReservation();
+        assertThat(service.isAvailable()).isTrue();
+        assertThat(recorder.events).containsExactly(READY, READY);
+    }
+
+    private void requestExit() throws IOException {
+        Files.createFile(directory.createDataDirectory("service-store").resolve("exit"));
+    }
+
+    private void createService(String script, List<String> readinessCommand, int startTimeoutSeconds) {
+        directory = new RunDirectory(root.resolve("run"));
+        launcher = new EngineLauncher(root, directory, Sandbox.UNCONFINED, 8);
+        ServiceSpec spec = new ServiceSpec(
+                "store",
+                List.of("sh", "-c", script),
+                Map.of(),
+                readinessCommand,
+                false,
+                Duration.ofSeconds(startTimeoutSeconds));
+        service = new Service(spec, List.of(), launcher, tasks, recorder);
+    }
+}

@@ -1,0 +1,204 @@
+package dev.effectcert.supervisor.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import dev.effectcert.protocol.config.YamlFiles;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class SandboxTest {
+    @TempDir
+    Path root;
+
+    private Sandbox sandbox = Sandbox.UNCONFINED;
+
+    @AfterEach
+    void closeSandbox() {
+        sandbox.close();
+    }
+
+    @Test
+    void shouldHideOtherFilesAndProcesses() throws Exception {
+        Path secret = Files.writeString(root.resolve("secret"), "secret content");
+        Process outsider = new ProcessBuilder("sleep", "300").start();
+        try {
+            openSandbox("{}");
+            assertThat(runScript("""
+                    cat %s && echo read file
+                    cat /proc/%d/cmdline && echo read process
+                    kill %2$d && echo signalled process
+                    touch file && echo wrote build
+                    touch /file && echo wrote root
+                    test -d /proc/1/fd || echo init is missing
+                    for descriptor in /proc/1/fd/{0,1,2} /proc/1/fd/*; do
+                      readlink "$descriptor" && echo resolved "$descriptor"
+                      true <"$descriptor" && echo opened "$descriptor" for reading
+                      true >>"$descriptor" && echo opened "$descriptor" for writing
+                    done
+                    cat /proc/1/environ && echo read the environment of init
+                    true </proc/1/mem && echo opened the memory of init
+                    touch "$DATA/file" "$LOGS/file" /tmp/file /dev/shm/file && id -un
+                    grep -E '^(CapEff|NoNewPrivs)' /proc/self/status
+                    """.formatted(secret, outsider.pid())))
+                    .isEqualTo("engine\nCapEff:\t0000000000000000\nNoNewPrivs:\t1\n");
+            assertThat(outsider.isAlive()).isTrue();
+        } finally {
+            outsider.destroyForcibly();
+        }
+    }
+
+    @Test
+    void shouldApplyTheEnvironmentOnlyToTheCommand() throws Exception {
+        openSandbox("{}");
+        ProcessGroup group = startScript("printf %s \"$TEXT\"; exec sleep 300");
+        awaitOutput("two  words\n'${HOME}' \\c #");
+
+        assertThat(Path.of("/proc/" + group.getPid(), "environ"))
+                .content()
+                .doesNotStartWith("TEXT=")
+                .doesNotContain("\0TEXT=");
+        assertThat(Path.of("/proc/" + group.getPid(), "cmdline")).content().doesNotContain("words");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"exit 7, 7", "kill -KILL $$, 137", "kill -TERM $$, 143", "exec missing-command, 127"})
+    void shouldReportTheExitCode(String script, int expectedExitCode) throws Exception {
+        openSandbox("{}");
+        assertThat(startScript(script).onExit().get()).isEqualTo(expectedExitCode);
+    }
+
+    @Test
+    void shouldLetASignalHandlerFinishAfterSigterm() throws Exception {
+        openSandbox("{}");
+        ProcessGroup group = startScript("trap 'sleep 0.3; exit 5' TERM; sleep 300 & echo ready; wait");
+        awaitOutput("ready\n");
+        group.terminate();
+        assertThat(group.onExit().get()).isEqualTo(5);
+    }
+
+    @Test
+    void shouldLetAProcessBehindAWrapperDrain() throws Exception {
+        openSandbox("{}");
+        ProcessGroup group = startScript("""
+                perl -e '$| = 1; $SIG{TERM} = sub { sleep 1; print "drained\\n"; exit }; print "ready\\n"; sleep 300'; :
+                """);
+        awaitOutput("ready\n");
+        group.terminate();
+        group.onExit().get();
+        assertThat(root.resolve("output")).content().isEqualTo("ready\ndrained\n");
+    }
+
+    @Test
+    void shouldPauseResumeAndKillADaemonizedProcess() throws Exception {
+        openSandbox("{}");
+        ProcessGroup group = startScript("(setsid sleep 300 & echo $! >/tmp/pid); echo ready; sleep 300");
+        awaitOutput("ready\n");
+        String printState = "cut -d ' ' -f 3 /proc/$(</tmp/pid)/stat";
+
+        assertThat(group.pause()).isTrue();
+        assertThat(runScript(printState)).isEqualTo("T\n");
+        group.resume();
+        await().until(() -> runScript(printState).equals("S\n"));
+        assertThat(group.kill()).isTrue();
+        assertThat(group.onExit().get()).isEqualTo(137);
+        await().until(() -> runScript(printState).isEmpty());
+    }
+
+    @Test
+    void shouldKillAnUntraceableProcessWhenClosed() throws Exception {
+        openSandbox("{}");
+        startScript("(exec 3>\"$DATA/lock\"; flock 3; env -i setsid sleep 300 >/dev/null &) ; echo ready; sleep 300");
+        awaitOutput("ready\n");
+        ProcessBuilder tryLock = new ProcessBuilder(
+                "flock", "--nonblock", root.resolve("data/process/lock").toString(), "true");
+        assertThat(tryLock.start().waitFor()).isOne();
+
+        sandbox.close();
+        assertThat(tryLock.start().waitFor()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            memoryMib ! for i in 1 2 3 4; do (printf -v text %10000000s; sleep 300; :) & done
+            logMib    ! head -c 40M /dev/zero >$LOGS/file
+            logMib    ! touch $LOGS/{1..8000}
+            dataMib   ! head -c 20M /dev/zero | tee $DATA/file >/tmp/file
+            threads   ! for i in {1..35}; do sleep 300 & done
+            openFiles ! for i in {1..35}; do exec {descriptor}</dev/null; done
+            """)
+    void shouldReportTheExceededLimit(String limit, String script) throws Exception {
+        openSandbox("{\"" + limit + "\": 30}");
+        CompletableFuture<LimitExceeded> event = new CompletableFuture<>();
+        sandbox.startMonitor(event::complete, event::completeExceptionally);
+        startScript(script + "; sleep 300");
+        assertThat(event.get().limit()).isEqualTo(limit);
+    }
+
+    @Test
+    void shouldRefuseAConfigThatExposesTheLabOrHasAnInvalidLimit() {
+        assertThatThrownBy(() -> openSandbox("{\"readOnlyPaths\": [\"" + root + "\"]}"))
+                .hasMessageContaining("overlaps the lab's " + root);
+        assertThatThrownBy(() -> openSandbox("{\"logMib\": 0}"))
+                .hasMessageContaining("isolation.logMib: must be positive");
+    }
+
+    private void openSandbox(String configYaml) throws IOException {
+        Path file = Files.writeString(root.resolve("config.yaml"), configYaml);
+        IsolationConfig config = YamlFiles.bindTree("config", YamlFiles.readTree(file), IsolationConfig.class);
+        sandbox = Isolation.verifySupport(config, root, List.of())
+                .openSandbox(
+                        new SandboxPaths(
+                                createDirectory("build"),
+                                createDirectory("data"),
+                                createDirectory("logs"),
+                                createDirectory("scratch")),
+                        1);
+    }
+
+    private Path createDirectory(String name) throws IOException {
+        return Files.setPosixFilePermissions(
+                Files.createDirectories(root.resolve(name)), PosixFilePermissions.fromString("rwxrwxrwx"));
+    }
+
+    private ProcessGroup startScript(String script) throws IOException {
+        Files.deleteIfExists(root.resolve("output"));
+        Path data = createDirectory("data/process");
+        Path logs = createDirectory("logs/process");
+        Map<String, String> environment = sandbox.createBaseEnvironment();
+        environment.putAll(
+                Map.of("DATA", data.toString(), "LOGS", logs.toString(), "TEXT", "two  words\n'${HOME}' \\c #"));
+        ProcessSpec spec = new ProcessSpec(
+                List.of("bash", "-c", "exec 2>/dev/null; " + script),
+                environment,
+                root.resolve("build"),
+                root.resolve("output"),
+                10_000);
+        return ProcessGroup.start(sandbox.confineProcess(spec, List.of(data, logs)));
+    }
+
+    private String runScript(String script) throws Exception {
+        startScript(script).onExit().get();
+        return Files.readString(root.resolve("output"));
+    }
+
+    private void awaitOutput(String expected) {
+        await().untilAsserted(() -> assertThat(root.resolve("output")).content().isEqualTo(expected));
+    }
+}
