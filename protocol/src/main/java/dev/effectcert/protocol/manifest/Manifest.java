@@ -7,13 +7,32 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code engine.yaml}, with defaults applied.
  *
  * @param files the files and directories that make up the build, relative to the manifest's directory
+ * @param ownership null stands for {@code lease}, so that a stored manifest without the key keeps its bytes and digest
  */
 public record Manifest(
         String name,
         @Nullable String version,
         Guarantee guarantee,
+        @Nullable OwnershipKind ownership,
         List<String> files,
         List<Capability> capabilities,
         Timings timings,
         HostSpec host,
-        List<ServiceSpec> services) {}
+        List<ServiceSpec> services) {
+    /** Creates a manifest with the default ownership. */
+    public Manifest(
+            String name,
+            @Nullable String version,
+            Guarantee guarantee,
+            List<String> files,
+            List<Capability> capabilities,
+            Timings timings,
+            HostSpec host,
+            List<ServiceSpec> services) {
+        this(name, version, guarantee, null, files, capabilities, timings, host, services);
+    }
+
+    public boolean hasConnectionOwnership() {
+        return ownership == OwnershipKind.CONNECTION;
+    }
+}

@@ -65,6 +65,10 @@ final class ManifestValidator {
                 manifest.services().size() <= MAX_SERVICES,
                 "services",
                 "must have at most " + MAX_SERVICES + " entries");
+        checks.require(
+                !manifest.hasConnectionOwnership() || !manifest.services().isEmpty(),
+                "ownership",
+                "is connection, which needs a service for the owner to connect to");
         for (int index = 0; index < manifest.services().size(); index++) {
             validateService("services[" + index + "]", manifest.services().get(index));
         }

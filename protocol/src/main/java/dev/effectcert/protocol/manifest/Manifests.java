@@ -38,6 +38,14 @@ public final class Manifests {
                             DEFAULT_START_TIMEOUT));
         }
         Manifest manifest = YamlFiles.bindTree(file.toString(), tree, Manifest.class);
+        if (manifest.hasConnectionOwnership() && manifest.timings().takeoverTimeout() == null) {
+            // A lock has no takeover time to declare, but its steps are taken over, and holds are measured in this
+            // unit.
+            YamlFiles.applyDefaults(
+                    tree.path("timings"),
+                    Map.of("takeoverTimeout", manifest.timings().ackTimeout().toString()));
+            manifest = YamlFiles.bindTree(file.toString(), tree, Manifest.class);
+        }
         new ManifestValidator(file.toString(), manifest).validateManifest();
         return manifest;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,32 @@ class ManifestsTest {
         assertThatThrownBy(() -> loadText(yaml))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("engine.yaml: " + expectedMessage);
+    }
+
+    @Test
+    void shouldOmitUndeclaredOwnershipFromStoredForm() throws IOException {
+        Manifest manifest = loadText(MANIFEST);
+
+        assertThat(manifest.hasConnectionOwnership()).isFalse();
+        assertThat(Json.MAPPER.writeValueAsString(manifest)).doesNotContainIgnoringCase("ownership");
+        assertThat(Json.decode(Json.encode(manifest), Manifest.class)).isEqualTo(manifest);
+    }
+
+    @Test
+    void shouldDefaultTakeoverTimeoutOfConnectionOwnershipToAckTimeout() throws IOException {
+        Manifest manifest = loadText(replaceText("takeoverTimeout: 2s, ", "") + "ownership: Connection\n");
+
+        assertThat(manifest.hasConnectionOwnership()).isTrue();
+        assertThat(manifest.timings().takeoverTimeout()).hasSeconds(1);
+        assertThat(Json.decode(Json.encode(manifest), Manifest.class)).isEqualTo(manifest);
+    }
+
+    @Test
+    void shouldRefuseConnectionOwnershipWithoutServices() {
+        String yaml = MANIFEST.substring(0, MANIFEST.indexOf("services:")) + "ownership: connection\n";
+
+        assertThatThrownBy(() -> loadText(yaml))
+                .hasMessageContaining("engine.yaml: ownership: is connection, which needs a service");
     }
 
     @Test
