@@ -3,8 +3,8 @@ version: 16.7.1
 guarantee: effectively-once
 files: [schema.sql, target/adapter.jar, target/lib, target/runtime]
 timings:
-  # An execution is dead after 5 missed heartbeats, which are 1 s apart.
-  takeoverTimeout: 5s
+  # An execution is dead after 5 missed heartbeats, which are 1 s apart. The last one can be 1 s old.
+  takeoverTimeout: 4s
   recoveryDeadline: 20s
   ackTimeout: 2s
   redeliveryHorizon: 10s
