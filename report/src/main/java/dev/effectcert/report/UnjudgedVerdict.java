@@ -69,6 +69,8 @@ public final class UnjudgedVerdict {
                         0,
                         List.of(),
                         0),
+                null,
+                null,
                 new Verdict.RunTimings(0, 0, 0));
     }
 }

@@ -7,6 +7,7 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.checker.CheckerSuite;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
+import dev.effectcert.verdict.result.LabStallCounter;
 import dev.effectcert.verdict.result.ResultTable;
 import dev.effectcert.verdict.text.Summary;
 import java.util.List;
@@ -73,6 +74,8 @@ public final class Judge {
                 rows,
                 counts,
                 coverage,
+                null,
+                LabStallCounter.countStalls(history),
                 new Verdict.RunTimings(0, plan.getQuietWindow().toMillis(), 0));
     }
 }

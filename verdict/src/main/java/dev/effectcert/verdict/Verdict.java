@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param summary one sentence that gives the outcome, the guarantee and the cause
  * @param certifying false if the profile is weaker than {@code certification}
  * @param profile the profile's name
+ * @param detectionPower null if the evidence was not judged, or judged by rules before version 3; so is {@code labStalls}
  */
 public record Verdict(
         int formatVersion,
@@ -38,12 +39,14 @@ public record Verdict(
         List<RequirementResult> requirements,
         Counts counts,
         Coverage coverage,
+        @Nullable DetectionPower detectionPower,
+        @Nullable LabStalls labStalls,
         RunTimings timings) {
 
     public static final int FORMAT_VERSION = 1;
 
     /** Raise it when released evidence would get a verdict that differs in more than its summary and messages. */
-    public static final int RULES_VERSION = 2;
+    public static final int RULES_VERSION = 3;
 
     private static final String RULES_VERSION_FIELD = "rulesVersion";
 
@@ -54,9 +57,38 @@ public record Verdict(
      *
      * @param hosts as planned, like {@code workflows} and {@code steps}
      * @param effects the distinct delivery ids of each step, summed
+     * @param experiments the distinct experiments that landed
      */
     public record Counts(
-            int hosts, int workflows, int steps, long effects, long attempts, int provenRaces, int maxProvenWidth) {}
+            int hosts,
+            int workflows,
+            int steps,
+            long effects,
+            long attempts,
+            int provenRaces,
+            int maxProvenWidth,
+            int experiments) {
+        /** Creates the counts of a deployment that ran no experiment. */
+        public Counts(
+                int hosts, int workflows, int steps, long effects, long attempts, int provenRaces, int maxProvenWidth) {
+            this(hosts, workflows, steps, effects, attempts, provenRaces, maxProvenWidth, 0);
+        }
+    }
+
+    /**
+     * What the judge makes of a synthetic duplicate that is added to a sample of the run's own steps.
+     *
+     * @param concurrent a duplicate beside the original execution
+     * @param afterTakeover a duplicate one takeover later
+     * @param afterCompletion a duplicate after the workflow was reported complete
+     */
+    public record DetectionPower(Shares concurrent, Shares afterTakeover, Shares afterCompletion) {
+        /** Shares of the sample, from 0 to 1. All are 0 if no step could be sampled. */
+        public record Shares(double fail, double blocked, double pass) {}
+    }
+
+    /** The stalls of the harness itself: of its agents, and of their waits for the witness. */
+    public record LabStalls(int count, long totalMs, long longestMs) {}
 
     /**
      * The durations of the run.
@@ -128,6 +160,8 @@ public record Verdict(
                 requirements,
                 counts,
                 coverage,
+                detectionPower,
+                labStalls,
                 new RunTimings(totalMs, quietWindowMs, Math.max(0, totalMs - quietWindowMs)));
     }
 
