@@ -1,13 +1,16 @@
 package dev.effectcert.evidence;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Everything that is fixed before a run starts. It holds no secret, and is stored in the registry and the bundle.
+ * Everything that is fixed before a run starts. The registry stores it whole, and the bundle redacted.
  *
  * @param runId letters, digits and hyphens
  * @param laneCount the number of independent writers in each gateway; each has one stream on every shard
@@ -26,6 +29,15 @@ public record RunDescription(
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */
     public Plan createPlan() {
         return Plan.create(seed, profile, manifest);
+    }
+
+    /** Returns a copy for publication, without the manifest's environment values, which may be passwords. */
+    public RunDescription redactEnvironment() {
+        JsonNode tree = Json.MAPPER.valueToTree(this);
+        for (JsonNode environment : tree.path("manifest").findValues("environment")) {
+            environment.properties().forEach(variable -> variable.setValue(TextNode.valueOf("(redacted)")));
+        }
+        return Json.MAPPER.convertValue(tree, RunDescription.class);
     }
 
     /** Returns the agent that runs host group {@code group}. Agent 0 also runs the engine's services. */

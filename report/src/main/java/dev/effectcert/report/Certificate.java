@@ -19,7 +19,7 @@ import java.util.Map;
  * OpenSSL can check it.
  *
  * @param fileDigests the digest of each of {@link RunOutput#SIGNED_FILES}
- * @param run the build digest, the seed, the harness version and every setting
+ * @param run the build digest, the seed, the harness version and every setting but environment values
  */
 record Certificate(
         int formatVersion,
@@ -46,7 +46,7 @@ record Certificate(
                 verdict.evidenceDigest(),
                 fileDigests,
                 EXCLUSIONS,
-                run);
+                run.redactEnvironment());
     }
 
     static Certificate decodeJson(byte[] json) throws IOException {
@@ -64,12 +64,12 @@ record Certificate(
         }
     }
 
-    /** Ignores {@code exclusions}, which are prose. */
+    /** Ignores {@code exclusions}, which are prose. Certificates before version 0.3.0 are not redacted. */
     boolean matchesVerdict(Verdict verdict, RunDescription expectedRun) {
         return rulesVersion == verdict.rulesVersion()
                 && outcome == verdict.outcome()
                 && certifying == verdict.certifying()
-                && expectedRun.equals(run);
+                && (expectedRun.equals(run) || expectedRun.redactEnvironment().equals(run));
     }
 
     byte[] encodeJson() {

@@ -152,6 +152,19 @@ class RunOutputTest {
     }
 
     @Test
+    void shouldPublishNamesOfEnvironmentVariablesWithoutValues() throws IOException {
+        SampleRun.writeOutput(directory);
+
+        for (String name : List.of("report.html", "certificate.json", "evidence/run.json")) {
+            assertThat(directory.resolve(name))
+                    .content()
+                    .contains("DB_URL", "PASSWORD")
+                    .doesNotContain(SampleRun.SECRET);
+        }
+        assertThat(RunVerifier.verifyDirectory(directory, null).problems()).isEmpty();
+    }
+
+    @Test
     void shouldExportEachRecordOnce() throws IOException {
         SampleRun.writeEvidence(directory, 1, 0);
         ByteArrayOutputStream output = new ByteArrayOutputStream();

@@ -16,6 +16,7 @@ import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.protocol.manifest.Timings;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Judge;
@@ -31,6 +32,7 @@ import java.util.stream.IntStream;
 /** A short history with one duplicate, in which all text from the engine is markup. */
 final class SampleRun {
     static final String MARKUP = "</title></svg><script>alert(1)</script>\"'><img src=x>]]>&amp;\u0001";
+    static final String SECRET = "correct-horse";
     static final SigningKey KEY = SigningKey.generate();
     static final RunCommands COMMANDS = new RunCommands("team's build/engine.yaml", Path.of("out"));
 
@@ -59,8 +61,8 @@ final class SampleRun {
                 List.of(),
                 List.of(),
                 new Timings(null, second, second, second, null),
-                new HostSpec(List.of(MARKUP), Map.of(), 2, second),
-                List.of());
+                new HostSpec(List.of(MARKUP), Map.of("DB_URL", "host-" + SECRET), 2, second),
+                List.of(new ServiceSpec("db", List.of("db"), Map.of("PASSWORD", SECRET), List.of(), false, second)));
         RunDescription run =
                 new RunDescription("run", "test", "sha256:0", 1, manifest, Profiles.load(Profiles.QUICK), 1, 1, 2);
         return Judge.judgeEvidence(BundleWriter.writeRecords(

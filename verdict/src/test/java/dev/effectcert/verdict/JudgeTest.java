@@ -190,7 +190,15 @@ class JudgeTest {
         assertThat(json.get("timings")).hasToString("{\"totalMs\":10000,\"quietWindowMs\":6000,\"harnessMs\":4000}");
         assertThat(json.get("counts").fieldNames())
                 .toIterable()
-                .containsExactly("hosts", "workflows", "steps", "effects", "attempts", "provenRaces", "maxProvenWidth");
+                .containsExactly(
+                        "hosts",
+                        "workflows",
+                        "steps",
+                        "effects",
+                        "attempts",
+                        "provenRaces",
+                        "maxProvenWidth",
+                        "experiments");
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
     }
 

@@ -52,7 +52,7 @@ public final class BundleWriter {
     /** {@code scheduleJson} is the encoded schedule that the run executes. */
     public BundleWriter(Path directory, RunDescription run, byte[] scheduleJson) {
         this.directory = directory;
-        this.run = run;
+        this.run = run.redactEnvironment();
         this.scheduleJson = scheduleJson;
     }
 

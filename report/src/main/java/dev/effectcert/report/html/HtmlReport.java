@@ -74,7 +74,7 @@ public record HtmlReport(
     }
 
     public String formatSettings() {
-        return Json.MAPPER.valueToTree(run).toPrettyString();
+        return Json.MAPPER.valueToTree(run.redactEnvironment()).toPrettyString();
     }
 
     private String renderPage() {
