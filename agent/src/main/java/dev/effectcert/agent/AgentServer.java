@@ -7,6 +7,7 @@ import dev.effectcert.agent.api.AgentEndpoints.LogSizes;
 import dev.effectcert.agent.api.AgentEndpoints.Seals;
 import dev.effectcert.experiment.run.Assignment;
 import dev.effectcert.proxy.TunnelServer;
+import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
@@ -96,10 +97,10 @@ public final class AgentServer implements AutoCloseable {
                 request -> new Seals(runs.getSession(request.caller()).forceSeal(request.harnessFailure())));
         server.addRoute(
                 AgentEndpoints.LIST_LOGS,
-                caller -> new LogSizes(runs.getSession(caller).finalizeLogs().listLogs()));
+                caller -> new LogSizes(openLogs(caller).listLogs()));
         server.addRoute(
                 AgentEndpoints.READ_LOG,
-                request -> runs.getSession(request.caller()).finalizeLogs().readLog(request.path(), request.offset()));
+                request -> openLogs(request.caller()).readLog(request.path(), request.offset()));
         addCommand(AgentEndpoints.RELEASE_RUN, this::releaseRun);
     }
 
@@ -138,6 +139,14 @@ public final class AgentServer implements AutoCloseable {
                     422, "buildDirectory " + assignment.buildDirectory() + " is not a directory on this agent");
         }
         return new RunSession(assignment, runDirectory, isolation, hostVertx, credentials, client);
+    }
+
+    /** A run from before this agent's restart has no session and no processes, but still has its logs. */
+    private RunDirectory openLogs(Caller caller) {
+        Path runDirectory = dataDirectory.resolve(caller.runId());
+        return Files.exists(runDirectory) && !runs.containsRun(caller.runId())
+                ? new RunDirectory(runDirectory)
+                : runs.getSession(caller).finalizeLogs();
     }
 
     private void releaseRun(Caller caller) {

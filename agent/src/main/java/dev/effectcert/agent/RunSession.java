@@ -36,6 +36,7 @@ import dev.effectcert.transport.JsonClient;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.VertxInternal;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -175,7 +176,16 @@ final class RunSession implements AutoCloseable {
                 phases.getCounts(),
                 quiet,
                 Duration.ofMillis(gateway.getCounters().storageDelayMs()),
-                failure);
+                findFailure());
+    }
+
+    /** No run with a {@link HarnessFailed} record can pass, so the coordinator aborts it, whichever part recorded that. */
+    private @Nullable Failure findFailure() {
+        return failure != null
+                ? failure
+                : gateway.findHarnessFailure()
+                        .map(cause -> new Failure(Failure.Kind.HARNESS, cause))
+                        .orElse(null);
     }
 
     synchronized void passDrainDeadline() {
@@ -222,11 +232,21 @@ final class RunSession implements AutoCloseable {
         return awaitWitness(seals);
     }
 
+    /** Follows {@link #close}. */
+    void deleteFiles() {
+        try {
+            directory.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the files of {}", context.assignment(), e);
+        }
+    }
+
+    /** Keeps the run's files, so that the agent can serve its logs after a restart. */
     @Override
     public void close() {
         // The tasks end first, so that none restarts a process.
         List<AutoCloseable> resources =
-                List.of(tasks, sandbox, deployment, proxy, () -> Waits.awaitResult(gateway.close()), directory);
+                List.of(tasks, sandbox, deployment, proxy, () -> Waits.awaitResult(gateway.close()));
         for (AutoCloseable resource : resources) {
             try {
                 resource.close();

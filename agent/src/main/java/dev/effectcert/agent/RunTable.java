@@ -19,7 +19,7 @@ final class RunTable implements AutoCloseable {
         private boolean released;
         private volatile @Nullable RunSession session;
 
-        synchronized void releaseSession() {
+        synchronized void closeSession() {
             released = true;
             if (session != null) {
                 session.close();
@@ -53,6 +53,11 @@ final class RunTable implements AutoCloseable {
         }
     }
 
+    /** Returns whether this process has been asked to open or release the run. */
+    boolean containsRun(String runId) {
+        return entries.containsKey(runId);
+    }
+
     void forEachSession(Consumer<RunSession> action) {
         for (RunEntry entry : entries.values()) {
             RunSession session = entry.session;
@@ -66,13 +71,17 @@ final class RunTable implements AutoCloseable {
         RunEntry entry = entries.computeIfAbsent(caller.runId(), _ -> new RunEntry());
         synchronized (entry) {
             checkEpoch(entry, caller);
-            entry.releaseSession();
+            RunSession session = entry.session;
+            entry.closeSession();
+            if (session != null) {
+                session.deleteFiles();
+            }
         }
     }
 
     @Override
     public void close() {
-        entries.values().forEach(RunEntry::releaseSession);
+        entries.values().forEach(RunEntry::closeSession);
     }
 
     private static void checkEpoch(RunEntry entry, Caller caller) {

@@ -79,11 +79,15 @@ class AgentServerTest {
                     root.resolve("witness-" + index)));
             witnessServer.start();
         }
+        startAgent();
+        assignment = createAssignment(MANIFEST, List.of(replicas));
+    }
+
+    private void startAgent() {
         AgentServer server = new AgentServer(
                 serverVertx, credentials, Address.ofLoopback(0), root.resolve("agent"), Isolation.DISABLED);
         resources.add(server);
         address = server.start();
-        assignment = createAssignment(MANIFEST, List.of(replicas));
     }
 
     private Assignment createAssignment(String manifestYaml, List<List<Address>> shards) throws IOException {
@@ -189,6 +193,20 @@ class AgentServerTest {
         assertThat(root.resolve("logs/host-5.log")).content().startsWith("incarnation 1 of node5");
         client.releaseRun();
         assertThat(root.resolve("agent")).isEmptyDirectory();
+    }
+
+    @Test
+    void shouldServeLogsOfUnreleasedRunAfterRestart() throws Exception {
+        AgentClient client = createClient(1);
+        client.assignRun(assignment);
+        client.enterPhase(Phase.HOSTS);
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> client.pollProgress(null).failure() != null);
+        resources.removeLast().close();
+        startAgent();
+
+        createClient(2).downloadLogs(root.resolve("logs"));
+        assertThat(root.resolve("logs/host-5.log")).content().startsWith("incarnation 1 of node5");
     }
 
     /** Each host logs its requests, and starts to listen once {@code startFile} exists. */

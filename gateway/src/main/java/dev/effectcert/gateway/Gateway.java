@@ -26,6 +26,9 @@ public interface Gateway {
 
     GatewayCounters getCounters();
 
+    /** Returns the cause in the first {@code HarnessFailed} record. */
+    Optional<String> findHarnessFailure();
+
     /**
      * Partitions every incarnation of {@code host} from the witness, with effect before this method returns. An attempt
      * from the host is read, but recorded only when the partition heals, even if its connection has closed by then. An

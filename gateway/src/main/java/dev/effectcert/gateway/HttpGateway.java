@@ -103,6 +103,11 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
+    public Optional<String> findHarnessFailure() {
+        return sequencer.findHarnessFailure();
+    }
+
+    @Override
     public GatewayCounters getCounters() {
         return sequencer.getCounters(TimeUnit.NANOSECONDS.toMillis(loops.getStorageDelayNs()));
     }

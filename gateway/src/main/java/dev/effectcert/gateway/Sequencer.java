@@ -6,9 +6,11 @@ import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.plan.Plan;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class Sequencer {
     private State state = State.OPEN;
     private long preparedQuietStartNs;
     private long nextSequence;
+    private @Nullable String harnessFailure;
     private long attemptCount;
     private long deliveredStepCount;
     private long invalidRequestCount;
@@ -57,12 +60,19 @@ final class Sequencer {
     synchronized void sequenceEvent(Event event, Consumer<EvidenceRecord> queue) {
         if (state != State.SEALED) {
             queue.accept(createRecord(event));
+            if (harnessFailure == null && event instanceof HarnessFailed failed) {
+                harnessFailure = failed.cause();
+            }
         }
     }
 
     /** Returns null once the seal is committed. The calling loop must queue the record before its next task. */
     synchronized @Nullable EvidenceRecord sequenceRequest(DeliveryEvent request) {
         return isCommitted() ? null : createRecord(request);
+    }
+
+    synchronized Optional<String> findHarnessFailure() {
+        return Optional.ofNullable(harnessFailure);
     }
 
     synchronized GatewayCounters getCounters(long storageDelayMs) {

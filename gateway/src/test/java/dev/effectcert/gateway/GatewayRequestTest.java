@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.evidence.event.DeliveryEvent.AbortedRequest;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.Limits;
 import dev.effectcert.protocol.Routes;
@@ -41,6 +42,15 @@ class GatewayRequestTest extends GatewayFixture {
         assertThat(listEvents(Attempt.class))
                 .containsExactly(createAttempt("a"), createAttempt("a"), createAttempt(" é\0😀"));
         assertThat(gateway.getCounters()).isEqualTo(new GatewayCounters(3, 1, 0, 0));
+    }
+
+    @Test
+    void shouldReportFirstHarnessFailure() {
+        assertThat(gateway.findHarnessFailure()).isEmpty();
+        gateway.getRecorder().recordEvent(new HarnessFailed("first"));
+        gateway.getRecorder().recordEvent(new HarnessFailed("second"));
+
+        assertThat(gateway.findHarnessFailure()).hasValue("first");
     }
 
     @Test
