@@ -1,6 +1,8 @@
 package dev.effectcert.proxy;
 
+import dev.effectcert.proxy.ConnectionObserver.CloseCause;
 import dev.effectcert.proxy.framing.Framer;
+import dev.effectcert.proxy.framing.MessageSplitter;
 import io.netty.buffer.ByteBuf;
 
 /** A client's socket joined to a server's. One event loop owns it, with both of its sockets and its policy. */
@@ -26,14 +28,24 @@ final class Connection {
 
     private final Policy policy;
     private final Framer framer;
+    private final ConnectionObserver observer;
     private final Pipe requests = new Pipe(new Direction(/* fromClient= */ true));
     private final Pipe replies = new Pipe(new Direction(/* fromClient= */ false));
     private int openPipeCount = 2;
-    private boolean discardsReplies;
+    private boolean isOpen = true;
 
-    Connection(Policy policy, Framer framer) {
+    Connection(Policy policy, Framer framer, ConnectionObserver observer) {
+        this.observer = observer;
         this.policy = policy;
         this.framer = framer;
+    }
+
+    /** Must be called before a socket is attached, with the {@code splitter} of this connection's framer. */
+    void interceptMessages(MessageHolds holds, MessageHolds.Origin origin, MessageSplitter splitter) {
+        requests.setQueue(
+                new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ true), this, requests));
+        replies.setQueue(
+                new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ false), this, replies));
     }
 
     void attachClient(LinkSocket client) {
@@ -46,14 +58,30 @@ final class Connection {
 
     /** Resets the client's connection, because the server cannot be reached. */
     void refuseClient() {
+        reportClose(CloseCause.REFUSED);
         framer.endRequests();
         requests.resetSource();
         policy.onClosed(this);
     }
 
+    /** Discards all held data and resets both ends, as a fault. */
     void resetSockets() {
+        reportClose(CloseCause.FAULT);
+        requests.discardData();
+        replies.discardData();
         requests.resetSource();
         replies.resetSource();
+        flushUnlessHeld();
+    }
+
+    /** Returns false once either end has begun to close. */
+    boolean isOpen() {
+        return isOpen;
+    }
+
+    /** Keeps the closing of the proxy from being reported as that of the client or the server. */
+    void suppressCloseReport() {
+        isOpen = false;
     }
 
     boolean mayConfirmCommit() {
@@ -63,6 +91,13 @@ final class Connection {
     void flushUnlessHeld() {
         requests.flushUnlessHeld();
         replies.flushUnlessHeld();
+    }
+
+    private void reportClose(CloseCause cause) {
+        if (isOpen) {
+            isOpen = false;
+            observer.onClosed(cause);
+        }
     }
 
     private static void attachSocket(LinkSocket socket, Pipe input, Pipe output) {
@@ -79,10 +114,7 @@ final class Connection {
     }
 
     private boolean filterReply(ByteBuf data) {
-        if (framer.readServerData(data) && !discardsReplies && !policy.acceptReply(this, data)) {
-            discardsReplies = true;
-        }
-        return !discardsReplies;
+        return !framer.readServerData(data) || policy.acceptReply(this, data);
     }
 
     private final class Direction implements Pipe.Owner {
@@ -104,6 +136,7 @@ final class Connection {
 
         @Override
         public void onInputEnded(boolean isClosed) {
+            reportClose(fromClient ? CloseCause.CLIENT : CloseCause.SERVER);
             // A client that has only shut down its output may still wait for a reply.
             if (isClosed || !fromClient) {
                 framer.endRequests();
@@ -119,6 +152,7 @@ final class Connection {
 
         @Override
         public boolean acceptData(ByteBuf data) {
+            observer.onData(fromClient, data);
             return fromClient ? filterRequest(data) : filterReply(data);
         }
     }

@@ -3,9 +3,9 @@ package dev.effectcert.proxy;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
-import dev.effectcert.plan.Plan;
 import dev.effectcert.proxy.framing.DetectingFramer;
 import dev.effectcert.proxy.framing.Framer;
+import dev.effectcert.proxy.framing.MessageSplitter;
 import dev.effectcert.proxy.framing.RequestListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
@@ -15,9 +15,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class HostLinks {
     private final EventLoop eventLoop;
     private final boolean hasClaimLink;
-    private final Plan plan;
+    private final LoopbackSockets sockets;
+    private final Queue<Future<?>> periodicTasks = new ConcurrentLinkedQueue<>();
+    private final @Nullable Intercepted intercepted;
+    private final Duration stallThreshold;
     private final Recorder recorder;
     private final Map<String, String> environment = new ConcurrentHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
@@ -37,21 +43,49 @@ public final class HostLinks {
     private @Nullable ActivePartition partition;
     private @Nullable LostReply lostReply;
     private @Nullable ReplyHold replyHold;
+    private volatile LinkObserver observer = LinkObserver.NONE;
     private volatile Optional<ServiceDelayMonitor> delayMonitor = Optional.empty();
+
+    /** Presents the messages on the outgoing connections of {@code host} to {@code holds}. */
+    record Intercepted(int host, MessageHolds holds) {}
 
     private record ActivePartition(Partition scope, Runnable onHeld) {}
 
-    HostLinks(EventLoop eventLoop, boolean hasClaimLink, Plan plan, Recorder recorder) {
+    HostLinks(
+            EventLoop eventLoop,
+            LinkSettings settings,
+            LoopbackSockets sockets,
+            Recorder recorder,
+            @Nullable Intercepted intercepted) {
+        this.intercepted = intercepted;
         this.eventLoop = eventLoop;
-        this.hasClaimLink = hasClaimLink;
-        this.plan = plan;
+        hasClaimLink = settings.hasClaimLink();
+        stallThreshold = settings.stallThreshold();
+        this.sockets = sockets;
         this.recorder = recorder;
-        long periodNs = plan.getServiceDelayThreshold().toNanos();
-        var _ = eventLoop.scheduleAtFixedRate(
-                () -> delayMonitor.ifPresent(ServiceDelayMonitor::recordDueWaits),
-                periodNs,
-                periodNs,
-                TimeUnit.NANOSECONDS);
+    }
+
+    /** Reports the connections that are opened from now on to {@code observer}. Open ones keep their observer. */
+    public void setObserver(LinkObserver observer) {
+        this.observer = observer;
+    }
+
+    /** Runs {@code task} on the host's event loop once per {@code period}, until the proxy closes. */
+    public void schedulePeriodicTask(Runnable task, Duration period) {
+        periodicTasks.add(
+                eventLoop.scheduleAtFixedRate(task, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    /** Resets both ends of every connection, discards what they hold, and returns how many were open. */
+    public CompletableFuture<Integer> resetConnections() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    int openCount = (int)
+                            connections.stream().filter(Connection::isOpen).count();
+                    List.copyOf(connections).forEach(Connection::resetSockets);
+                    return openCount;
+                },
+                eventLoop);
     }
 
     /** Returns the environment variables that tell the host its listening ports. */
@@ -61,8 +95,11 @@ public final class HostLinks {
 
     /** Records the waits on the connections that are opened from now on as those of {@code sender}. */
     public void startDelayMonitor(Sender sender) {
-        delayMonitor = Optional.of(
-                new ServiceDelayMonitor(sender, plan.getServiceDelayThreshold(), plan.getStallThreshold(), recorder));
+        Duration threshold = stallThreshold.dividedBy(5);
+        if (delayMonitor.isEmpty()) {
+            schedulePeriodicTask(() -> delayMonitor.ifPresent(ServiceDelayMonitor::recordDueWaits), threshold);
+        }
+        delayMonitor = Optional.of(new ServiceDelayMonitor(sender, threshold, stallThreshold, recorder));
     }
 
     /** Records the waits that have not ended, which a seal would otherwise leave out. */
@@ -143,23 +180,33 @@ public final class HostLinks {
         return hasClaimLink;
     }
 
-    void openLink(String portVariable, LinkKind kind, Consumer<Connection> connector) {
-        openPort(portVariable, channel -> connector.accept(addConnection(channel, kind)));
-    }
-
     void openPort(String portVariable, Consumer<SocketChannel> acceptor) {
-        environment.put(portVariable, Integer.toString(EventLoops.openListener(eventLoop, acceptor)));
+        environment.put(portVariable, Integer.toString(sockets.openListener(eventLoop, acceptor)));
     }
 
-    Connection addConnection(SocketChannel client, LinkKind kind) {
+    Connection addConnection(SocketChannel client, LinkKind kind, LinkTarget target) {
+        ConnectionObserver connectionObserver = observer.observeConnection(kind, target);
         // A claim link carries no renewal, and its waits are mostly for the locks of racers that the harness holds.
         RequestListener listener =
-                delayMonitor.isPresent() && kind != LinkKind.CLAIM ? delayMonitor.get() : RequestListener.NONE;
+                delayMonitor.isPresent() && kind != LinkKind.CLAIM ? delayMonitor.get() : connectionObserver;
+        MessageSplitter splitter = intercepted == null || kind == LinkKind.INCOMING_PEER ? null : new MessageSplitter();
         Connection connection = new Connection(
-                new LinkPolicy(kind), kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(listener));
+                new LinkPolicy(kind),
+                kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(listener, splitter),
+                connectionObserver);
+        if (intercepted != null && splitter != null) {
+            connection.interceptMessages(
+                    intercepted.holds(), intercepted.holds().createOrigin(intercepted.host(), target), splitter);
+        }
         connections.add(connection);
         connection.attachClient(new ChannelSocket(client));
         return connection;
+    }
+
+    /** Ends the periodic tasks and the reports of closed connections. */
+    void stopObserving() {
+        periodicTasks.forEach(task -> task.cancel(false));
+        eventLoop.execute(() -> connections.forEach(Connection::suppressCloseReport));
     }
 
     private void flushConnections() {

@@ -3,7 +3,7 @@ package dev.effectcert.proxy;
 import dev.effectcert.plan.Partition;
 
 /** What a link of a host carries. */
-enum LinkKind {
+public enum LinkKind {
     SERVICE(Partition.Target.SERVICES),
     CLAIM(Partition.Target.SERVICES),
     OUTGOING_PEER(Partition.Target.PEERS),

@@ -6,14 +6,18 @@ import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.Capability;
-import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.proxy.framing.Framer;
+import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.net.NetSocket;
 import java.time.Duration;
 import java.util.Map;
@@ -23,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,45 +38,87 @@ public final class LinkProxy implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LinkProxy.class);
     private static final Duration TUNNEL_TIMEOUT = Duration.ofSeconds(10);
 
-    private final Plan plan;
-    private final Manifest manifest;
-    private final boolean hasClaimLink;
+    private static final int MAX_EVENT_LOOPS = 8;
+
+    private final LinkSettings settings;
     private final String runId;
     private final LinkRoutes routes;
     private final JsonClient tunnelClient;
     private final Recorder recorder;
-    private final EventLoopGroup eventLoops = EventLoops.createGroup("link-proxy");
+    private final EventLoopGroup eventLoops;
+    /** Null unless this is the proxy of a cell. */
+    private final @Nullable MessageHolds holds;
+
+    private final LoopbackSockets sockets = new LoopbackSockets();
     private final Map<Integer, HostLinks> linksByHost = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> incomingPortsByHost = new ConcurrentHashMap<>();
     private final Set<Address> monitoredAgents = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean hasTunnelFailed = new AtomicBoolean();
 
     public LinkProxy(Plan plan, String runId, LinkRoutes routes, JsonClient tunnelClient, Recorder recorder) {
-        this.plan = plan;
-        manifest = plan.getManifest();
-        hasClaimLink = manifest.services().stream().anyMatch(ServiceSpec::claimLink);
+        this(
+                new LinkSettings(plan.getManifest(), plan.getProfile().hosts(), plan.getStallThreshold()),
+                runId,
+                routes,
+                tunnelClient,
+                recorder);
+    }
+
+    public LinkProxy(
+            LinkSettings settings, String runId, LinkRoutes routes, JsonClient tunnelClient, Recorder recorder) {
+        this.settings = settings;
         this.runId = runId;
         this.routes = routes;
         this.tunnelClient = tunnelClient;
         this.recorder = recorder;
+        holds = null;
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS),
+                new DefaultThreadFactory("link-proxy", true),
+                NioIoHandler.newFactory());
         eventLoops.forEach(eventLoop ->
-                new StallMonitor(plan.getStallThreshold(), recorder::recordEvent).monitorEventLoop(eventLoop));
+                new StallMonitor(settings.stallThreshold(), recorder::recordEvent).monitorEventLoop(eventLoop));
+    }
+
+    private LinkProxy(LinkProxy parent, int hostCount, LinkRoutes routes, Recorder recorder) {
+        settings = new LinkSettings(parent.settings.manifest(), hostCount, parent.settings.stallThreshold());
+        runId = parent.runId;
+        this.routes = routes;
+        tunnelClient = parent.tunnelClient;
+        this.recorder = recorder;
+        EventLoop eventLoop = parent.eventLoops.next();
+        eventLoops = eventLoop;
+        holds = new MessageHolds(eventLoop, recorder);
+    }
+
+    /**
+     * Returns the proxy of one cell, which intercepts messages. It starts no thread: all of its hosts share one of this
+     * proxy's event loops, whose stalls this proxy records.
+     */
+    public LinkProxy openCellProxy(int hostCount, LinkRoutes routes, Recorder recorder) {
+        return new LinkProxy(this, hostCount, routes, recorder);
+    }
+
+    public Interception getInterception() {
+        return Objects.requireNonNull(holds, "only the proxy of a cell intercepts messages");
     }
 
     /** Opens the listening ports of {@code host}, which stay open across its restarts. Blocks. */
     public HostLinks openLinks(int host) {
         EventLoop eventLoop = eventLoops.next();
-        HostLinks links = new HostLinks(eventLoop, hasClaimLink, plan, recorder);
-        for (ServiceSpec service : manifest.services()) {
+        HostLinks links = new HostLinks(
+                eventLoop, settings, sockets, recorder, holds == null ? null : new HostLinks.Intercepted(host, holds));
+        for (ServiceSpec service : settings.manifest().services()) {
             LinkTarget target = new LinkTarget.Service(service.name());
             monitorRoute(target);
-            Consumer<Connection> connector = connection -> connectTarget(eventLoop, target, connection);
-            links.openLink(EnvironmentVariables.getServicePortName(service.name()), LinkKind.SERVICE, connector);
+            Function<LinkKind, Consumer<SocketChannel>> acceptors =
+                    kind -> channel -> connectTarget(eventLoop, target, links.addConnection(channel, kind, target));
+            links.openPort(EnvironmentVariables.getServicePortName(service.name()), acceptors.apply(LinkKind.SERVICE));
             if (service.claimLink()) {
-                links.openLink(EnvironmentVariables.getClaimPortName(service.name()), LinkKind.CLAIM, connector);
+                links.openPort(EnvironmentVariables.getClaimPortName(service.name()), acceptors.apply(LinkKind.CLAIM));
             }
         }
-        if (manifest.capabilities().contains(Capability.PEER_LINKS)) {
+        if (settings.manifest().capabilities().contains(Capability.PEER_LINKS)) {
             openPeerLinks(host, eventLoop, links);
         }
         linksByHost.put(host, links);
@@ -84,11 +131,12 @@ public final class LinkProxy implements AutoCloseable {
      */
     public HostLinks openControlLink(String portVariable, int port) {
         EventLoop eventLoop = eventLoops.next();
-        HostLinks links = new HostLinks(eventLoop, hasClaimLink, plan, recorder);
-        links.openLink(
+        HostLinks links = new HostLinks(eventLoop, settings, sockets, recorder, null);
+        LinkKind kind = settings.hasClaimLink() ? LinkKind.CLAIM : LinkKind.SERVICE;
+        LinkTarget target = new LinkTarget.Service(portVariable);
+        links.openPort(
                 portVariable,
-                hasClaimLink ? LinkKind.CLAIM : LinkKind.SERVICE,
-                connection -> EventLoops.connectServer(eventLoop, port, connection));
+                channel -> sockets.connectServer(eventLoop, port, links.addConnection(channel, kind, target)));
         return links;
     }
 
@@ -98,7 +146,14 @@ public final class LinkProxy implements AutoCloseable {
 
     @Override
     public void close() {
-        EventLoops.closeGroup(eventLoops);
+        if (eventLoops.isShuttingDown()) {
+            return;
+        }
+        linksByHost.values().forEach(HostLinks::stopObserving);
+        sockets.close();
+        if (holds == null) {
+            var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 
     String getRunId() {
@@ -125,9 +180,10 @@ public final class LinkProxy implements AutoCloseable {
                 eventLoop,
                 this::recordBrokenTunnel,
                 client -> {
-                    Connection connection = new Connection(new Connection.Policy() {}, Framer.NONE);
+                    Connection connection =
+                            new Connection(new Connection.Policy() {}, Framer.NONE, ConnectionObserver.NONE);
                     connection.attachClient(client);
-                    EventLoops.connectServer(eventLoop, port, connection);
+                    sockets.connectServer(eventLoop, port, connection);
                 });
     }
 
@@ -154,31 +210,32 @@ public final class LinkProxy implements AutoCloseable {
     private void monitorRoute(LinkTarget target) {
         if (routes.findRoute(target) instanceof Route.Remote(Address address) && monitoredAgents.add(address)) {
             TunnelMonitor monitor = new TunnelMonitor(
-                    plan.getStallThreshold(),
+                    settings.stallThreshold(),
                     () -> tunnelClient.callEndpointAsync(address, TunnelServer.PROBE, runId, TUNNEL_TIMEOUT),
                     recorder::recordEvent,
                     recorder.getTimeNs());
-            long periodNs = plan.getStallThreshold().toNanos() / TunnelMonitor.CHECKS_PER_THRESHOLD;
+            long periodNs = settings.stallThreshold().toNanos() / TunnelMonitor.CHECKS_PER_THRESHOLD;
             var _ = eventLoops.scheduleWithFixedDelay(
                     () -> monitor.checkAgent(recorder.getTimeNs()), 0, periodNs, TimeUnit.NANOSECONDS);
         }
     }
 
     private void openPeerLinks(int host, EventLoop eventLoop, HostLinks links) {
-        IntStream.range(0, plan.getProfile().hosts())
-                .mapToObj(LinkTarget.Host::new)
-                .forEach(this::monitorRoute);
-        incomingPortsByHost.put(host, EventLoops.openListener(eventLoop, channel -> {
+        IntStream.range(0, settings.hostCount()).mapToObj(LinkTarget.Host::new).forEach(this::monitorRoute);
+        incomingPortsByHost.put(host, sockets.openListener(eventLoop, channel -> {
             LinkTarget target = new LinkTarget.Host(host);
             connectRoute(
-                    eventLoop, target, routes.findRoute(target), links.addConnection(channel, LinkKind.INCOMING_PEER));
+                    eventLoop,
+                    target,
+                    routes.findRoute(target),
+                    links.addConnection(channel, LinkKind.INCOMING_PEER, target));
         }));
         links.openPort(EnvironmentVariables.PEER_PROXY_PORT, channel -> {
             channel.pipeline()
                     .addLast(new PeerHandshake(
                             target -> routes.findRoute(target) != null,
                             target -> connectTarget(
-                                    eventLoop, target, links.addConnection(channel, LinkKind.OUTGOING_PEER))));
+                                    eventLoop, target, links.addConnection(channel, LinkKind.OUTGOING_PEER, target))));
             channel.config().setAutoRead(true);
         });
     }
@@ -190,7 +247,7 @@ public final class LinkProxy implements AutoCloseable {
     private void connectRoute(EventLoop eventLoop, LinkTarget target, @Nullable Route route, Connection connection) {
         switch (route) {
             case null -> connection.refuseClient();
-            case Route.Local(int port) -> EventLoops.connectServer(eventLoop, port, connection);
+            case Route.Local(int port) -> sockets.connectServer(eventLoop, port, connection);
             case Route.Remote(Address address) ->
                 tunnelClient
                         .openSocket(address, TunnelServer.formatPath(runId, target), TUNNEL_TIMEOUT)

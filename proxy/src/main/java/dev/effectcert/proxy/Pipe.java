@@ -20,7 +20,7 @@ final class Pipe {
         /** Called when data, end of file or a reset has to wait because {@link #isHeld}. */
         void onHeld();
 
-        /** Sees all data as it is read, and returns false to discard it. */
+        /** Sees all data as it is read, and returns false to discard it and all later data. */
         boolean acceptData(ByteBuf data);
 
         /** Called at end of file and, with {@code isClosed}, when the source closes, even while the pipe is held. */
@@ -33,10 +33,12 @@ final class Pipe {
     private final Owner owner;
     private @Nullable LinkSocket source;
     private @Nullable LinkSocket destination;
+    private @Nullable MessageQueue queue;
     private @Nullable ByteBuf heldData;
     private boolean endOfFilePending;
     private boolean resetPending;
     private boolean finishPending;
+    private boolean discardsData;
 
     Pipe(Owner owner) {
         this.owner = owner;
@@ -52,10 +54,26 @@ final class Pipe {
         flushUnlessHeld();
     }
 
+    /** Makes the pipe forward the output of {@code queue} instead of the data that it reads. */
+    void setQueue(MessageQueue queue) {
+        this.queue = queue;
+    }
+
     void onData(ByteBuf data) {
-        if (!owner.acceptData(data)) {
+        if (discardsData || !owner.acceptData(data)) {
+            discardsData = true;
             data.release();
-        } else if (destination != null && heldData == null && !owner.isHeld()) {
+        } else if (queue == null) {
+            forwardData(data);
+        } else {
+            data.release();
+            queue.processSegments();
+        }
+        updateReading();
+    }
+
+    void forwardData(ByteBuf data) {
+        if (destination != null && heldData == null && !owner.isHeld()) {
             destination.writeData(data);
         } else {
             // A copy on the heap takes no more memory than its length, and needs no release if the proxy closes.
@@ -63,17 +81,16 @@ final class Pipe {
             data.release();
             flushUnlessHeld();
         }
-        updateReading();
     }
 
     void onEndOfFile() {
-        owner.onInputEnded(/* isClosed= */ false);
+        endInput(/* isClosed= */ false);
         endOfFilePending = true;
         flushUnlessHeld();
     }
 
     void onSourceClosed(boolean aborted) {
-        owner.onInputEnded(/* isClosed= */ true);
+        endInput(/* isClosed= */ true);
         resetPending = aborted;
         finishPending = true;
         flushUnlessHeld();
@@ -96,6 +113,13 @@ final class Pipe {
             heldData = null;
             destination.writeData(data);
         }
+        if (countQueuedBytes() == 0) {
+            forwardEnd(destination);
+        }
+        updateReading();
+    }
+
+    private void forwardEnd(LinkSocket destination) {
         if (endOfFilePending) {
             endOfFilePending = false;
             destination.shutdownOutput();
@@ -108,7 +132,26 @@ final class Pipe {
             finishPending = false;
             owner.onFinished();
         }
-        updateReading();
+    }
+
+    private void endInput(boolean isClosed) {
+        owner.onInputEnded(isClosed);
+        if (queue != null && !discardsData) {
+            queue.flushIncompleteMessage();
+        }
+    }
+
+    private int countQueuedBytes() {
+        return queue == null ? 0 : queue.getWaitingBytes();
+    }
+
+    /** Discards the held data and all that is read later. */
+    void discardData() {
+        discardsData = true;
+        heldData = null;
+        if (queue != null) {
+            queue.discardSegments();
+        }
     }
 
     void resetSource() {
@@ -119,7 +162,7 @@ final class Pipe {
 
     void updateReading() {
         if (source != null) {
-            source.setReading((heldData == null || heldData.readableBytes() < MAX_HELD_BYTES)
+            source.setReading((heldData == null ? 0 : heldData.readableBytes()) + countQueuedBytes() < MAX_HELD_BYTES
                     && (destination == null || destination.isWritable()));
         }
     }

@@ -33,7 +33,7 @@ final class BurstFramer implements Framer {
     public boolean readClientData(ByteBuf data) {
         Request request = pending.getOldest();
         if (request == null) {
-            pending.startRequest(new Request(BurstFramer::computeShape, copyPrefix(data)));
+            pending.startRequest(new Request(BurstFramer::computeShape, copyPrefix(data), /* isFramed= */ false));
         } else if (request.getText().length < MIN_PREFIX_BYTES) {
             request.setText(copyPrefix(Unpooled.copiedBuffer(request.getText(), copyPrefix(data))));
         }

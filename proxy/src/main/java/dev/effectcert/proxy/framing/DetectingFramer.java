@@ -26,6 +26,7 @@ public final class DetectingFramer implements Framer {
     private static final int POSTGRES_NEGOTIATION_VERSION = 1234;
 
     private final PendingRequests pending;
+    private final @Nullable MessageSplitter splitter;
     private final Framer bursts;
     private Framer framer;
     /** Null once the protocol is known. */
@@ -35,6 +36,11 @@ public final class DetectingFramer implements Framer {
     private record EarlyData(ByteBuf fromClient, ByteBuf fromServer) {}
 
     public DetectingFramer(RequestListener listener) {
+        this(listener, null);
+    }
+
+    public DetectingFramer(RequestListener listener, @Nullable MessageSplitter splitter) {
+        this.splitter = splitter;
         pending = new PendingRequests(listener);
         bursts = new BurstFramer(pending);
         framer = bursts;
@@ -42,6 +48,7 @@ public final class DetectingFramer implements Framer {
 
     @Override
     public boolean readClientData(ByteBuf data) {
+        appendData(/* fromClient= */ true, data);
         try {
             if (earlyData != null) {
                 detectProtocol(earlyData, data);
@@ -54,6 +61,7 @@ public final class DetectingFramer implements Framer {
 
     @Override
     public boolean readServerData(ByteBuf data) {
+        appendData(/* fromClient= */ false, data);
         if (earlyData != null) {
             earlyData.fromServer().writeBytes(data, data.readerIndex(), data.readableBytes());
             if (earlyData.fromServer().readableBytes() > MAX_EARLY_SERVER_BYTES) {
@@ -75,6 +83,13 @@ public final class DetectingFramer implements Framer {
     @Override
     public void endRequests() {
         pending.close();
+    }
+
+    private void appendData(boolean fromClient, ByteBuf data) {
+        if (splitter != null) {
+            splitter.getSegmenter(fromClient).appendData(data);
+            splitter.getSegmenter(fromClient).endControl(0);
+        }
     }
 
     private void detectProtocol(EarlyData early, ByteBuf data) {

@@ -6,9 +6,15 @@ import java.util.function.UnaryOperator;
 /** A request that a client has sent. Its shape is computed on demand, because few requests ever need one. */
 public final class Request {
     private final UnaryOperator<String> shapeFunction;
+    private final boolean isFramed;
     private volatile byte[] text;
 
     Request(UnaryOperator<String> shapeFunction, byte[] text) {
+        this(shapeFunction, text, /* isFramed= */ true);
+    }
+
+    Request(UnaryOperator<String> shapeFunction, byte[] text, boolean isFramed) {
+        this.isFramed = isFramed;
         this.shapeFunction = shapeFunction;
         this.text = text;
     }
@@ -16,6 +22,11 @@ public final class Request {
     /** Returns the statement, command or route, without ids and numbers. Thread-safe. */
     public String computeShape() {
         return Shapes.limitLength(shapeFunction.apply(new String(text, StandardCharsets.ISO_8859_1)));
+    }
+
+    /** Returns whether the protocol requires a reply. Otherwise the client may not be waiting at all. */
+    public boolean isFramed() {
+        return isFramed;
     }
 
     byte[] getText() {

@@ -1,0 +1,161 @@
+package dev.effectcert.proxy;
+
+import dev.effectcert.proxy.framing.Segment;
+import dev.effectcert.proxy.framing.Segmenter;
+import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.ReleasedMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the interceptor's decisions to the segments of one {@link Pipe}. The pipe's event loop owns it. */
+final class MessageQueue {
+    /** The sender of an incomplete message may be waiting for its receiver, as after {@code Expect: 100-continue}. */
+    private static final Duration INCOMPLETE_MESSAGE_TIMEOUT = Duration.ofMillis(20);
+
+    private static final int MAX_INCOMPLETE_BYTES = 64 * 1024;
+
+    private final MessageHolds holds;
+    private final MessageHolds.Origin origin;
+    private final Segmenter segmenter;
+    private final Connection connection;
+    private final Pipe pipe;
+    /** The held segments and those behind them, in the order of arrival. */
+    private final List<Entry> waitingEntries = new ArrayList<>();
+
+    private final Set<Entry> heldEntries = new HashSet<>();
+    private final Set<Integer> blockedStreamIds = new HashSet<>();
+    /** The segments of one read are forwarded in one write, as they would be without interception. */
+    private final List<ByteBuf> output = new ArrayList<>();
+
+    private int waitingBytes;
+    private @Nullable Future<?> incompleteMessageTimer;
+
+    MessageQueue(
+            MessageHolds holds, MessageHolds.Origin origin, Segmenter segmenter, Connection connection, Pipe pipe) {
+        this.holds = holds;
+        this.origin = origin;
+        this.segmenter = segmenter;
+        this.connection = connection;
+        this.pipe = pipe;
+    }
+
+    int getWaitingBytes() {
+        return waitingBytes;
+    }
+
+    /** Presents and forwards the segments that the framer has completed. */
+    void processSegments() {
+        if (segmenter.countFlushableBytes() >= MAX_INCOMPLETE_BYTES) {
+            segmenter.flushPart();
+        }
+        for (Segment segment = segmenter.pollSegment(); segment != null; segment = segmenter.pollSegment()) {
+            cancelTimer();
+            Entry entry = new Entry(segment);
+            if (segment.label() != null && !applyDecision(entry, segment.label())) {
+                writeOutput();
+                connection.resetSockets();
+                return;
+            }
+            routeEntry(entry);
+        }
+        writeOutput();
+        if (incompleteMessageTimer == null && segmenter.countFlushableBytes() > 0) {
+            incompleteMessageTimer = holds.getEventLoop()
+                    .schedule(this::flushIncompleteMessage, INCOMPLETE_MESSAGE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    void flushIncompleteMessage() {
+        segmenter.flushPart();
+        processSegments();
+    }
+
+    void discardSegments() {
+        cancelTimer();
+        clearWaitingEntries();
+    }
+
+    /** Returns false if the connection must be reset. */
+    private boolean applyDecision(Entry entry, Segment.Label label) {
+        List<Entry> blockers =
+                heldEntries.stream().filter(held -> held.blocks(entry)).toList();
+        blockers.forEach(held -> held.blockedMessageCount++);
+        Message message = holds.createMessage(origin, label, !blockers.isEmpty());
+        return switch (holds.interceptMessage(message)) {
+            case PASS -> true;
+            case HOLD -> {
+                heldEntries.add(entry);
+                holds.addHold(message, () -> releaseEntry(entry, message));
+                yield true;
+            }
+            case RESET -> false;
+        };
+    }
+
+    private ReleasedMessage releaseEntry(Entry entry, Message message) {
+        ReleasedMessage released = new ReleasedMessage(message, entry.blockedMessageCount, connection.isOpen());
+        heldEntries.remove(entry);
+        List<Entry> entries = List.copyOf(waitingEntries);
+        clearWaitingEntries();
+        entries.forEach(this::routeEntry);
+        writeOutput();
+        pipe.flushUnlessHeld();
+        return released;
+    }
+
+    private void routeEntry(Entry entry) {
+        Segment segment = entry.segment;
+        if (heldEntries.contains(entry)
+                || blockedStreamIds.contains(segment.streamId())
+                || blockedStreamIds.contains(Segment.CONNECTION_STREAM_ID)) {
+            waitingEntries.add(entry);
+            waitingBytes += segment.data().readableBytes();
+            blockedStreamIds.add(segment.streamId());
+        } else {
+            output.add(segment.data());
+        }
+    }
+
+    private void writeOutput() {
+        if (!output.isEmpty()) {
+            ByteBuf data = Unpooled.wrappedBuffer(output.toArray(ByteBuf[]::new));
+            output.clear();
+            pipe.forwardData(data);
+        }
+    }
+
+    private void clearWaitingEntries() {
+        waitingEntries.clear();
+        blockedStreamIds.clear();
+        waitingBytes = 0;
+    }
+
+    private void cancelTimer() {
+        if (incompleteMessageTimer != null) {
+            incompleteMessageTimer.cancel(false);
+            incompleteMessageTimer = null;
+        }
+    }
+
+    /** Gives a segment an identity, because two segments may be equal. */
+    private static final class Entry {
+        final Segment segment;
+        int blockedMessageCount;
+
+        Entry(Segment segment) {
+            this.segment = segment;
+        }
+
+        boolean blocks(Entry later) {
+            return segment.streamId() == Segment.CONNECTION_STREAM_ID || segment.streamId() == later.segment.streamId();
+        }
+    }
+}

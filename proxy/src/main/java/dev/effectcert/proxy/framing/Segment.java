@@ -1,0 +1,21 @@
+package dev.effectcert.proxy.framing;
+
+import dev.effectcert.proxy.message.Message.Kind;
+import dev.effectcert.proxy.message.Message.Outcome;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive bytes of one direction. Segments of different streams may be forwarded in either order.
+ *
+ * @param data an unpooled heap buffer, which needs no release
+ * @param streamId the HTTP/2 stream, or {@link #CONNECTION_STREAM_ID}
+ * @param label null unless the segment completes a message
+ */
+public record Segment(ByteBuf data, int streamId, @Nullable Label label) {
+    /** No later segment may overtake one of this stream. */
+    public static final int CONNECTION_STREAM_ID = 0;
+
+    /** Describes a complete message. {@code content} is its whole payload in ISO 8859-1. */
+    public record Label(Kind kind, Exchange exchange, Outcome outcome, String content) {}
+}

@@ -1,0 +1,84 @@
+package dev.effectcert.proxy.framing;
+
+import dev.effectcert.proxy.message.Message.Kind;
+import dev.effectcert.proxy.message.Message.Outcome;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits one direction into segments at the boundaries that a framer reports. A boundary is given by {@code
+ * unreadBytes}, the number of bytes that follow it in the latest read.
+ */
+public final class Segmenter {
+    static final int MAX_CONTENT_BYTES = 4 * 1024 * 1024;
+
+    private final ByteBuf buffered = Unpooled.buffer(0);
+    private final Queue<Segment> segments = new ArrayDeque<>();
+    /** The parts of the current message that have become segments already. */
+    private final StringBuilder content = new StringBuilder();
+
+    private boolean requiresWholeFrames;
+
+    /** Must be called with each read before the framer sees it. */
+    void appendData(ByteBuf data) {
+        buffered.discardReadBytes().writeBytes(data, data.readerIndex(), data.readableBytes());
+    }
+
+    public @Nullable Segment pollSegment() {
+        return segments.poll();
+    }
+
+    /** Returns how many bytes of an incomplete message may be forwarded ahead of its end. */
+    public int countFlushableBytes() {
+        return requiresWholeFrames ? 0 : buffered.readableBytes();
+    }
+
+    /** Makes a segment of the incomplete message. Its last segment will still describe all of it. */
+    public void flushPart() {
+        addSegment(takeContent(0), Segment.CONNECTION_STREAM_ID, null);
+    }
+
+    /** Frames of different streams can be reordered, so none may be split. */
+    void setRequiresWholeFrames(boolean requiresWholeFrames) {
+        this.requiresWholeFrames = requiresWholeFrames;
+    }
+
+    void endMessage(int unreadBytes, Kind kind, Exchange exchange, Outcome outcome) {
+        ByteBuf data = takeContent(unreadBytes);
+        addSegment(data, Segment.CONNECTION_STREAM_ID, new Segment.Label(kind, exchange, outcome, content.toString()));
+        content.setLength(0);
+    }
+
+    /** Ends bytes that are no message, such as a handshake or a heartbeat of the protocol. */
+    void endControl(int unreadBytes) {
+        addSegment(takeData(unreadBytes), Segment.CONNECTION_STREAM_ID, null);
+        content.setLength(0);
+    }
+
+    /** Removes the bytes up to a boundary. The caller must add them, or their replacement, as a segment. */
+    ByteBuf takeData(int unreadBytes) {
+        // A framer may be given bytes again that became segments before its protocol was detected.
+        return Unpooled.copiedBuffer(buffered.readSlice(Math.max(0, buffered.readableBytes() - unreadBytes)));
+    }
+
+    void addSegment(ByteBuf data, int streamId, Segment.@Nullable Label label) {
+        if (data.isReadable()) {
+            segments.add(new Segment(data, streamId, label));
+        }
+    }
+
+    static void appendContent(StringBuilder content, ByteBuf data) {
+        int length = Math.min(data.readableBytes(), MAX_CONTENT_BYTES - content.length());
+        content.append(data.toString(data.readerIndex(), length, StandardCharsets.ISO_8859_1));
+    }
+
+    private ByteBuf takeContent(int unreadBytes) {
+        ByteBuf data = takeData(unreadBytes);
+        appendContent(content, data);
+        return data;
+    }
+}

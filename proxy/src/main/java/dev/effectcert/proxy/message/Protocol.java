@@ -1,0 +1,19 @@
+package dev.effectcert.proxy.message;
+
+/** The protocol that was detected on a connection. */
+public enum Protocol {
+    POSTGRES,
+    RESP,
+    HTTP1,
+    HTTP2,
+    AMQP,
+    /** The boundaries of messages are known, but not which of them is the reply to which. */
+    WEBSOCKET,
+    /** Any other protocol, TLS included. A message is a line of text or, in binary traffic, one read. */
+    UNKNOWN;
+
+    /** Returns whether the protocol itself matches replies to requests. Otherwise only their order suggests it. */
+    public boolean isFramed() {
+        return this != WEBSOCKET && this != UNKNOWN;
+    }
+}
