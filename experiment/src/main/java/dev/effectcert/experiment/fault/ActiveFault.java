@@ -18,7 +18,7 @@ public final class ActiveFault {
     private final TaskScope tasks;
     private final CompletableFuture<?> confirmation;
 
-    ActiveFault(
+    public ActiveFault(
             Fault fault,
             List<? extends Supervisor> targets,
             List<Disruption> disruptions,

@@ -15,17 +15,17 @@ import java.util.concurrent.CompletableFuture;
  * @param confirmation completes with whether the fault landed, at the latest during {@code undo}
  * @param undo reverts everything but the exit of a process
  */
-record Disruption(CompletableFuture<Boolean> confirmation, Runnable undo) {
+public record Disruption(CompletableFuture<Boolean> confirmation, Runnable undo) {
     private Disruption(boolean confirmed, Runnable undo) {
         this(CompletableFuture.completedFuture(confirmed), undo);
     }
 
-    static Disruption crashProcess(Incarnation incarnation) {
+    public static Disruption crashProcess(Incarnation incarnation) {
         return new Disruption(incarnation.killProcess(), () -> {});
     }
 
     /** The grace period begins with the undo, so that no process is killed for waiting at a gate. */
-    static Disruption stopProcess(Incarnation incarnation, Duration gracePeriod) {
+    public static Disruption stopProcess(Incarnation incarnation, Duration gracePeriod) {
         return new Disruption(incarnation.terminateProcess(), () -> {
             if (!incarnation.awaitExit(gracePeriod)) {
                 incarnation.ensureExited();
@@ -33,12 +33,12 @@ record Disruption(CompletableFuture<Boolean> confirmation, Runnable undo) {
         });
     }
 
-    static Disruption pauseProcess(Incarnation incarnation) {
+    public static Disruption pauseProcess(Incarnation incarnation) {
         return new Disruption(incarnation.pauseProcess(), incarnation::resumeProcess);
     }
 
     /** Lands when the link proxy or the gateway first holds traffic of {@code host}. */
-    static Disruption partitionHost(int host, HostLinks links, Partition partition, Gateway gateway) {
+    public static Disruption partitionHost(int host, HostLinks links, Partition partition, Gateway gateway) {
         CompletableFuture<Boolean> heldTraffic = new CompletableFuture<>();
         Runnable onHeld = () -> heldTraffic.complete(true);
         if (partition.target() == Partition.Target.WITNESS || partition.target() == Partition.Target.ALL) {

@@ -52,7 +52,7 @@ public final class FaultLog {
     }
 
     /** Returns false if the fault has been skipped, and so must not be applied. */
-    synchronized boolean recordStart(int fault, List<Sender> targets) {
+    public synchronized boolean recordStart(int fault, List<Sender> targets) {
         if (!states.replace(fault, State.PLANNED, State.STARTED)) {
             return false;
         }
