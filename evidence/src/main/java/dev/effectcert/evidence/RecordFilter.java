@@ -2,6 +2,7 @@ package dev.effectcert.evidence;
 
 import dev.effectcert.evidence.event.ClaimEvent;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import java.util.BitSet;
@@ -53,7 +54,7 @@ public final class RecordFilter {
      * @param index the event's step or workflow; -1 if it is not known
      */
     public boolean mayMatchEvent(Class<? extends Event> type, int index) {
-        if (ClaimEvent.class.isAssignableFrom(type) || type == AckAnomaly.class) {
+        if (ClaimEvent.class.isAssignableFrom(type) || type == AckAnomaly.class || type == AttemptRefused.class) {
             return index < 0 || matchesStep(index);
         }
         return matchesOtherType(type)

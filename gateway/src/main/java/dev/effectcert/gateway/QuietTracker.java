@@ -2,6 +2,7 @@ package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.Event;
@@ -10,6 +11,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
@@ -81,8 +83,9 @@ final class QuietTracker {
             case CanaryPlanted _ -> hasCanaryLapsed(timeNs);
             // Hosts that cannot reach their services are silent, while canaries still pass.
             case AgentStalled stall -> stall.durationNs() > canaryLapseNs;
-            case HostStalled _, ServiceDelayed _, StatusDelayed _ -> false;
-            case InvalidRequest _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ -> true;
+            case HostStalled _, ServiceDelayed _, StatusDelayed _, ConnectionClosed _ -> false;
+            case InvalidRequest _, AttemptRefused _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ ->
+                true;
             default -> false;
         };
     }

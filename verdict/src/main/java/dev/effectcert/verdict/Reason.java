@@ -62,6 +62,12 @@ public enum Reason {
             "The condition was not shown, and a stall of the harness may be the cause.",
             Advice.RUN_AGAIN),
 
+    REPEAT_DURING_LAB_NOISE(
+            RUNNER_BLOCKED,
+            "A step ran again, and a stall or an ambiguous hold of the lab may have cost an execution its step.",
+            "Run again with the same seed, on a machine with more idle cores."),
+    EXPERIMENT_DISTURBED(
+            RUNNER_BLOCKED, "The harness stalled during every attempt at an experiment.", Advice.RUN_AGAIN),
     LIMIT_EXCEEDED(
             UNOBSERVABLE,
             "The engine was stopped, because it exceeded a resource limit of the lab.",
@@ -104,6 +110,14 @@ public enum Reason {
             UNOBSERVABLE,
             "Another host took over a step, but the manifest has no takeoverTimeout.",
             "Declare timings.takeoverTimeout, so that displaced owners are tested."),
+    OWNERSHIP_IS_CONNECTION(
+            UNOBSERVABLE,
+            "Steps were taken over after a crash, but never from a paused owner.",
+            "Declare ownership: connection, if an owner keeps its step for as long as its connection lives."),
+    OWNERSHIP_IS_LEASE(
+            UNOBSERVABLE,
+            "A step was taken over from a paused owner whose connections were open.",
+            "Declare ownership: lease."),
     RECOVERY_DEADLINE_EXCEEDED(
             UNOBSERVABLE,
             "A restarted host resumed its step later than recoveryDeadline.",
@@ -160,6 +174,10 @@ public enum Reason {
             UNOBSERVABLE,
             "A step ran again, and the evidence shows neither a lost execution nor that there was none.",
             "Look in the engine's logs for an expired lease. If its renewals were only late, lengthen it and takeoverTimeout."),
+    LOW_DETECTION_POWER(
+            UNOBSERVABLE,
+            "More than 5% of the synthetic duplicates of one kind would have passed.",
+            "Remove the cause of the losses that the finding names, such as hosts that exit or connections that close."),
     WORKFLOW_UNFINISHED(
             UNOBSERVABLE,
             "A workflow was never reported complete.",
@@ -184,6 +202,10 @@ public enum Reason {
             UNOBSERVABLE,
             "Neither a scenario nor its spares forced the interleaving that it tests.",
             "Make a gated step's body call /v1/gate-entries within windows.barrierTimeout of its dispatch, and recover an interrupted step within recoveryDeadline."),
+    EXPERIMENT_NOT_LANDED(
+            UNOBSERVABLE,
+            "A required experiment never landed: its point was not reached, its action was not applied, or the engine stalled in every attempt.",
+            "Read the finding for the cause; the cell's output is in logs/."),
     HORIZON_EXCEEDED(
             UNOBSERVABLE,
             "A step was sent again after a fault-free silence longer than the manifest allows.",

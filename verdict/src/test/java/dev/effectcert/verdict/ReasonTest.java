@@ -114,6 +114,12 @@ class ReasonTest {
             mode = EnumSource.Mode.EXCLUDE,
             names = {
                 "SATISFIED",
+                "REPEAT_DURING_LAB_NOISE",
+                "LOW_DETECTION_POWER",
+                "OWNERSHIP_IS_CONNECTION",
+                "OWNERSHIP_IS_LEASE",
+                "EXPERIMENT_DISTURBED",
+                "EXPERIMENT_NOT_LANDED",
                 "NOT_JUDGED",
                 "EXPLAINED_REPEAT",
                 "AVOIDABLE_REPEAT",
@@ -241,6 +247,12 @@ class ReasonTest {
                         .history;
             case SCENARIO_NOT_STAGED -> history.removeEvents(ScenarioEnded.class, _ -> true);
             case SATISFIED,
+                    REPEAT_DURING_LAB_NOISE,
+                    LOW_DETECTION_POWER,
+                    OWNERSHIP_IS_CONNECTION,
+                    OWNERSHIP_IS_LEASE,
+                    EXPERIMENT_DISTURBED,
+                    EXPERIMENT_NOT_LANDED,
                     NOT_JUDGED,
                     EXPLAINED_REPEAT,
                     AVOIDABLE_REPEAT,

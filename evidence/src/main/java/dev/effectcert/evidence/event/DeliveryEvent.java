@@ -17,6 +17,14 @@ public sealed interface DeliveryEvent extends Event {
     record AckAnomaly(int step, Sender sender, RecordId attempt, AckOutcome outcome, long delayNs)
             implements DeliveryEvent {}
 
+    /**
+     * A valid request that a staged fault of the receiver refused. It is recorded instead of an {@link Attempt}, before
+     * the refusal is sent, and is no effect.
+     */
+    record AttemptRefused(
+            int step, Sender sender, String logicalId, String deliveryId, String executionId, Refusal refusal)
+            implements DeliveryEvent {}
+
     /** A request whose connection ended before its body did. It is no effect and denies nothing. */
     record AbortedRequest(Sender sender, String path) implements DeliveryEvent {}
 
@@ -33,6 +41,14 @@ public sealed interface DeliveryEvent extends Event {
      * through the gateway's listening socket to {@code shard}, and has received every ack.
      */
     record CanaryPlanted(int step, int shard, int effectCount, int attemptCount) implements DeliveryEvent {}
+
+    enum Refusal {
+        /** Status 503. */
+        UNAVAILABLE,
+        /** Status 429. */
+        TOO_MANY_REQUESTS,
+        CONNECTION_CLOSED
+    }
 
     enum AckOutcome {
         LATE,

@@ -1,5 +1,7 @@
 package dev.effectcert.evidence.event;
 
+import java.util.List;
+
 /** The life cycle and the responsiveness of the engine's processes. */
 public sealed interface HostEvent extends Event {
 
@@ -17,8 +19,9 @@ public sealed interface HostEvent extends Event {
     record HostExited(Sender sender, int exitCode, boolean requested) implements HostEvent {}
 
     /**
-     * No health check succeeded during the {@code durationNs} before this record, which exceeds {@link
-     * dev.effectcert.plan.Plan#getStallThreshold}. A ready host is provably responsive outside these intervals.
+     * The host sent nothing during the {@code durationNs} before this record, which exceeds {@link
+     * dev.effectcert.plan.Plan#getStallThreshold}. A ready host is provably running outside these intervals. Before
+     * version 0.3.0, only replies to health checks counted as traffic.
      */
     record HostStalled(Sender sender, long durationNs) implements HostEvent {}
 
@@ -36,6 +39,11 @@ public sealed interface HostEvent extends Event {
         /** The shape of all requests beyond an incarnation's limit of distinct shapes. */
         public static final String OVERFLOW_SHAPE = "other requests";
 
+        /** Returns whether the proxy paired each request with its reply. Any other shape begins with {@link #OPAQUE_SHAPE}. */
+        public boolean hasFramedShape() {
+            return !request.startsWith(OPAQUE_SHAPE) && !request.equals(OVERFLOW_SHAPE);
+        }
+
         /** Returns whether the shape can stand for a long poll and for other requests at once. */
         public boolean hasAmbiguousShape() {
             return request.equals(OPAQUE_SHAPE) || request.equals(OVERFLOW_SHAPE);
@@ -48,6 +56,48 @@ public sealed interface HostEvent extends Event {
      * cannot see, as in a connection pool or behind other requests on one connection.
      */
     record StatusDelayed(Sender sender, long durationNs) implements HostEvent {}
+
+    /**
+     * How the services answered the host while it was held at the gate of {@code step}, under no fault.
+     *
+     * @param promptShapes the framed shapes that occurred, and of which no request waited for {@link
+     *     dev.effectcert.plan.Plan#getServiceDelayThreshold}
+     * @param waitingShapes the shapes, framed or not, that had a request open for at least half of the hold
+     */
+    record RequestsProfiled(Sender sender, int step, List<String> promptShapes, List<String> waitingShapes)
+            implements HostEvent {}
+
+    /**
+     * A service or a peer closed, reset or refused a connection of the host. Recorded before the host can see that. An
+     * orderly end straight after a reply is not recorded.
+     *
+     * @param requestPending whether a request on the connection was unanswered
+     */
+    record ConnectionClosed(Sender sender, boolean requestPending) implements HostEvent {}
+
+    /**
+     * An experiment reset {@code connectionCount} connections of the host to services or peers, within the {@code
+     * durationNs} before this record. Dropping a message resets one.
+     */
+    record ConnectionsReset(Sender sender, int connectionCount, long durationNs) implements HostEvent {}
+
+    /**
+     * An experiment held a message between the host and a service or a peer throughout the {@code durationNs} before
+     * this record.
+     *
+     * @param shape that of the request, also for its reply
+     * @param fromHost whether the host sent the message
+     * @param idleTraffic whether an idle host sends this shape too, so that it may renew a lease on the whole host
+     * @param blockedMessageCount how many later messages waited behind it
+     */
+    record MessageHeld(
+            Sender sender,
+            String shape,
+            boolean fromHost,
+            boolean idleTraffic,
+            int blockedMessageCount,
+            long durationNs)
+            implements HostEvent {}
 
     /** A service exited by itself. The agent restarts it. */
     record ServiceExited(String service, int exitCode) implements HostEvent {}

@@ -15,6 +15,16 @@ public sealed interface WorkflowEvent extends Event {
      */
     record WorkflowCompleted(int workflow, List<Integer> abandonedSteps) implements WorkflowEvent {}
 
+    /**
+     * A link of the host carried its first message that contains the workflow's id. If an engine's claims show that id,
+     * none by this host began earlier than {@code requestAgeNs} before this record. Of several records the earliest
+     * bound applies.
+     *
+     * @param requestAgeNs 0 for a request; for a reply, the age of its request; for a push or an unframed reply, the
+     *     time since the host's previous message on that connection
+     */
+    record WorkflowNamed(int workflow, Sender sender, long requestAgeNs) implements WorkflowEvent {}
+
     /** The agent stopped waiting for the workflow. A later {@link WorkflowCompleted} supersedes this. */
     record WorkflowTimedOut(int workflow, String lastResponse) implements WorkflowEvent {}
 

@@ -15,6 +15,7 @@ import dev.effectcert.evidence.event.ClaimEvent.LockstepRound;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
@@ -22,10 +23,14 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
@@ -33,6 +38,7 @@ import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
 import dev.effectcert.plan.Fault;
@@ -121,6 +127,15 @@ public final class StepDescriber {
                         ack.outcome() == AckOutcome.LATE ? "late ack" : "no ack",
                         "ack of attempt %s: %s after %s"
                                 .formatted(ack.attempt(), formatConstant(ack.outcome()), formatNanos(ack.delayNs())));
+            case AttemptRefused refused ->
+                new Text(
+                        refused.sender(),
+                        Kind.FAULT,
+                        "refused",
+                        "the receiver refused an attempt of executionId " + quoteText(refused.executionId()) + ": "
+                                + formatConstant(refused.refusal()));
+            case WorkflowNamed named ->
+                new Text(named.sender(), Kind.DETAIL, "named", "its links first carried the workflow's id");
             case ClaimEvent claim -> describeClaim(claim);
             case FaultEvent fault -> describeFault(fault);
             case HostEvent host -> describeHost(host);
@@ -270,6 +285,33 @@ public final class StepDescriber {
                         Kind.FAULT,
                         "slow status",
                         "took " + formatNanos(delay.durationNs()) + " to answer a status request");
+            case RequestsProfiled profile ->
+                new Text(profile.sender(), Kind.DETAIL, "profile", "its requests were timed under no fault");
+            case ConnectionClosed closed ->
+                new Text(
+                        closed.sender(),
+                        Kind.FAULT,
+                        "closed",
+                        "a service or a peer closed "
+                                + (closed.requestPending()
+                                        ? "a connection with an unanswered request"
+                                        : "an idle connection"));
+            case ConnectionsReset reset ->
+                new Text(
+                        reset.sender(),
+                        Kind.FAULT,
+                        "reset",
+                        "the harness reset " + reset.connectionCount() + " of its connections");
+            case MessageHeld held ->
+                new Text(
+                        held.sender(),
+                        Kind.FAULT,
+                        "released",
+                        "the harness had held %s %s for %s"
+                                .formatted(
+                                        held.fromHost() ? "the request" : "the reply to",
+                                        quoteText(held.shape()),
+                                        formatNanos(held.durationNs())));
             case ServiceExited exit ->
                 new Text(
                         Kind.FAULT,

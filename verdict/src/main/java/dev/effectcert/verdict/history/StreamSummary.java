@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.ClaimEvent;
 import dev.effectcert.evidence.event.DeliveryEvent.AbortedRequest;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import java.util.ArrayList;
@@ -89,7 +90,7 @@ public final class StreamSummary {
                         .set(Math.toIntExact(record.id().sequence()));
                 addInvalidRequest(record.id(), request);
             }
-            case ClaimEvent _, AbortedRequest _, LatencySample _ -> {}
+            case ClaimEvent _, AttemptRefused _, AbortedRequest _, LatencySample _ -> {}
             default -> runRecords.add(record);
         }
     }
