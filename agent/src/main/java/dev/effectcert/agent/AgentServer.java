@@ -16,7 +16,6 @@ import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
-import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,11 +24,6 @@ import java.util.function.Consumer;
 
 /** An agent daemon. It serves coordinators and the tunnels of other agents on one address, for any number of runs. */
 public final class AgentServer implements AutoCloseable {
-    private static final int HOST_EVENT_LOOP_COUNT = 8;
-
-    /** Separate from the server's event loops, so that one run's tunnels do not delay another run's calls to its hosts. */
-    private final Vertx hostVertx = VertxRuntime.createVertx(HOST_EVENT_LOOP_COUNT);
-
     private final Credentials credentials;
     private final Path dataDirectory;
     private final Isolation isolation;
@@ -70,7 +64,6 @@ public final class AgentServer implements AutoCloseable {
         server.close();
         runs.close();
         client.close();
-        VertxRuntime.awaitResult(hostVertx.close());
     }
 
     private void addRoutes() {
@@ -138,7 +131,7 @@ public final class AgentServer implements AutoCloseable {
             throw new HttpStatusException(
                     422, "buildDirectory " + assignment.buildDirectory() + " is not a directory on this agent");
         }
-        return new RunSession(assignment, runDirectory, isolation, hostVertx, credentials, client);
+        return new RunSession(assignment, runDirectory, isolation, credentials, client);
     }
 
     /** A run from before this agent's restart has no session and no processes, but still has its logs. */

@@ -33,6 +33,7 @@ import dev.effectcert.supervisor.task.Waits;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
+import dev.effectcert.transport.VertxRuntime;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.VertxInternal;
@@ -53,6 +54,7 @@ import org.slf4j.LoggerFactory;
 final class RunSession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunSession.class);
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int HOST_EVENT_LOOP_COUNT = 8;
 
     private final RunContext context;
     private final Gateway gateway;
@@ -74,7 +76,6 @@ final class RunSession implements AutoCloseable {
             Assignment assignment,
             Path runDirectory,
             Isolation isolation,
-            Vertx vertx,
             Credentials credentials,
             JsonClient tunnelClient) {
         RunDescription run = assignment.run();
@@ -92,7 +93,7 @@ final class RunSession implements AutoCloseable {
                 .filter(group -> assignment.ownsGroup(group.index()))
                 .mapToInt(HostGroup::hostCount)
                 .sum();
-        sandbox = directory.openSandbox(isolation, Path.of(assignment.buildDirectory()), hostCount);
+        sandbox = directory.openSandbox(isolation, Path.of(assignment.buildDirectory()), run.manifest(), hostCount);
         gateway = HttpGateway.start(
                 new GatewayConfig(
                         run,
@@ -103,6 +104,9 @@ final class RunSession implements AutoCloseable {
                         credentials,
                         sandbox.getTrafficLimits()),
                 hooks);
+        gateway.listenInNetwork(sandbox.getNetwork());
+        directory.getPrograms().setListener(gateway.getRecorder()::recordEvent);
+        Vertx vertx = VertxRuntime.createVertx(HOST_EVENT_LOOP_COUNT, sandbox.getNetwork());
         context = new RunContext(assignment, plan, gateway, tasks, vertx);
         deployment = new Deployment(context, directory, sandbox);
         proxy = new LinkProxy(plan, run.runId(), deployment, tunnelClient, gateway.getRecorder());
@@ -245,8 +249,13 @@ final class RunSession implements AutoCloseable {
     @Override
     public void close() {
         // The tasks end first, so that none restarts a process.
-        List<AutoCloseable> resources =
-                List.of(tasks, sandbox, deployment, proxy, () -> Waits.awaitResult(gateway.close()));
+        List<AutoCloseable> resources = List.of(
+                tasks,
+                sandbox,
+                deployment,
+                proxy,
+                () -> Waits.awaitResult(gateway.close()),
+                () -> VertxRuntime.awaitResult(context.vertx().close()));
         for (AutoCloseable resource : resources) {
             try {
                 resource.close();

@@ -1,11 +1,11 @@
 package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.transport.Network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -26,9 +26,9 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         this.router = router;
     }
 
-    /** Blocks until the socket listens on a free port, and returns its URL. The socket closes with its event loop. */
-    String bindSocket() {
-        Channel listener = new EpollServerSocketChannel();
+    /** Blocks until the socket listens on {@code port}, or a free one for 0, and returns its URL. The socket closes with its event loop. */
+    String bindSocket(Network network, int port) {
+        Channel listener = network.openEpollListener();
         listener.pipeline().addLast(this);
         var _ = loops.getFirst().getEventLoop().register(listener).syncUninterruptibly();
         // By default epoll accepts one connection per iteration, and the time in the backlog would go unrecorded.
@@ -36,7 +36,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
                         .respectMaybeMoreData(false)
                         .maxMessagesPerRead(NetUtil.SOMAXCONN));
-        var _ = listener.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
+        var _ = listener.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port))
                 .syncUninterruptibly();
         return "http://" + HOST + ":" + ((InetSocketAddress) listener.localAddress()).getPort();
     }

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,9 @@ import java.util.function.Consumer;
 public interface Gateway {
     /** Returns {@code http://127.0.0.1:PORT}. */
     String getUrl();
+
+    /** Serves the same URL in the engine's {@code network} too. Call it before any other socket is bound there. */
+    void listenInNetwork(Network network);
 
     Recorder getRecorder();
 

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.transport.Network;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessTopology;
@@ -12,12 +13,14 @@ import dev.effectcert.witness.writer.EvidenceWriter;
 import io.vertx.core.Context;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public final class HttpGateway implements Gateway {
     private final SenderCredentials credentials = new SenderCredentials();
     private final Partitions partitions = new Partitions();
     private final Canaries canaries;
+    private final Supplier<Acceptor> acceptors;
     private final String url;
     // Both are guarded by this.
     private @Nullable CompletableFuture<List<StreamSeal>> seals;
@@ -63,7 +67,9 @@ public final class HttpGateway implements Gateway {
                         lane))
                 .toList();
         loops = new GatewayLoops(sequencer, connectionLoops, lanes);
-        url = new Acceptor(connectionLoops, new RequestRouter(config, credentials, partitions, hooks)).bindSocket();
+        RequestRouter router = new RequestRouter(config, credentials, partitions, hooks);
+        acceptors = () -> new Acceptor(connectionLoops, router);
+        url = acceptors.get().bindSocket(Network.MACHINE, 0);
         canaries = new Canaries(vertx, config, loops, url, credentials.issueToken(Sender.CANARY));
         vertx.setPeriodic(SAMPLE_PERIOD_MS, _ -> {
             loops.recordLatencySample();
@@ -85,6 +91,13 @@ public final class HttpGateway implements Gateway {
     @Override
     public String getUrl() {
         return url;
+    }
+
+    @Override
+    public void listenInNetwork(Network network) {
+        if (!network.equals(Network.MACHINE)) {
+            acceptors.get().bindSocket(network, URI.create(url).getPort());
+        }
     }
 
     @Override

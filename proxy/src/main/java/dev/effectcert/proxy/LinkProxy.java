@@ -12,6 +12,7 @@ import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
+import dev.effectcert.transport.Network;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -49,7 +50,10 @@ public final class LinkProxy implements AutoCloseable {
     /** Null unless this is the proxy of a cell. */
     private final @Nullable MessageHolds holds;
 
-    private final LoopbackSockets sockets = new LoopbackSockets();
+    private final LoopbackSockets sockets;
+    /** Control racers and their service are part of the agent. */
+    private final LoopbackSockets controlSockets = new LoopbackSockets(Network.MACHINE);
+
     private final Map<Integer, HostLinks> linksByHost = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> incomingPortsByHost = new ConcurrentHashMap<>();
     private final Set<Address> monitoredAgents = ConcurrentHashMap.newKeySet();
@@ -69,6 +73,7 @@ public final class LinkProxy implements AutoCloseable {
         this.settings = settings;
         this.runId = runId;
         this.routes = routes;
+        sockets = new LoopbackSockets(routes.getNetwork());
         this.tunnelClient = tunnelClient;
         this.recorder = recorder;
         holds = null;
@@ -84,6 +89,7 @@ public final class LinkProxy implements AutoCloseable {
         settings = new LinkSettings(parent.settings.manifest(), hostCount, parent.settings.stallThreshold());
         runId = parent.runId;
         this.routes = routes;
+        sockets = new LoopbackSockets(routes.getNetwork());
         tunnelClient = parent.tunnelClient;
         this.recorder = recorder;
         EventLoop eventLoop = parent.eventLoops.next();
@@ -131,12 +137,12 @@ public final class LinkProxy implements AutoCloseable {
      */
     public HostLinks openControlLink(String portVariable, int port) {
         EventLoop eventLoop = eventLoops.next();
-        HostLinks links = new HostLinks(eventLoop, settings, sockets, recorder, null);
+        HostLinks links = new HostLinks(eventLoop, settings, controlSockets, recorder, null);
         LinkKind kind = settings.hasClaimLink() ? LinkKind.CLAIM : LinkKind.SERVICE;
         LinkTarget target = new LinkTarget.Service(portVariable);
         links.openPort(
                 portVariable,
-                channel -> sockets.connectServer(eventLoop, port, links.addConnection(channel, kind, target)));
+                channel -> controlSockets.connectServer(eventLoop, port, links.addConnection(channel, kind, target)));
         return links;
     }
 
@@ -151,6 +157,7 @@ public final class LinkProxy implements AutoCloseable {
         }
         linksByHost.values().forEach(HostLinks::stopObserving);
         sockets.close();
+        controlSockets.close();
         if (holds == null) {
             var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }

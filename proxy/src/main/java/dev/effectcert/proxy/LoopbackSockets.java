@@ -1,7 +1,9 @@
 package dev.effectcert.proxy;
 
+import dev.effectcert.transport.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -20,6 +22,11 @@ import java.util.function.Consumer;
 /** Opens the loopback sockets of one proxy, and closes them together. Thread-safe. */
 final class LoopbackSockets implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+    private final Network network;
+
+    LoopbackSockets(Network network) {
+        this.network = network;
+    }
 
     /** Blocks until every socket is closed. */
     @Override
@@ -31,7 +38,7 @@ final class LoopbackSockets implements AutoCloseable {
     int openListener(EventLoop eventLoop, Consumer<SocketChannel> acceptor) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoop)
-                .channel(NioServerSocketChannel.class)
+                .channelFactory((ChannelFactory<NioServerSocketChannel>) network::openNioListener)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
@@ -50,7 +57,7 @@ final class LoopbackSockets implements AutoCloseable {
     void connectServer(EventLoop eventLoop, int port, Connection connection) {
         ChannelFuture connecting = new Bootstrap()
                 .group(eventLoop)
-                .channel(NioSocketChannel.class)
+                .channelFactory((ChannelFactory<NioSocketChannel>) network::openNioChannel)
                 .option(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .option(ChannelOption.AUTO_READ, false)
                 .handler(new ChannelInboundHandlerAdapter())

@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 
-/** Creates the single Vert.x instance of a harness process, and bridges its futures to blocking code. */
+/** Creates Vert.x instances, and bridges their futures to blocking code. */
 public final class VertxRuntime {
     private VertxRuntime() {}
 
@@ -19,7 +19,19 @@ public final class VertxRuntime {
      * @param maxEventLoopCount the number of event loops, capped at the number of processors
      */
     public static Vertx createVertx(int maxEventLoopCount) {
-        return Vertx.vertx(new VertxOptions()
+        return Vertx.vertx(createOptions(maxEventLoopCount));
+    }
+
+    /** Like {@link #createVertx(int)}, but the instance's clients connect within {@code network}. */
+    public static Vertx createVertx(int maxEventLoopCount, Network network) {
+        return Vertx.builder()
+                .with(createOptions(maxEventLoopCount))
+                .withTransport(new NetworkTransport(network))
+                .build();
+    }
+
+    private static VertxOptions createOptions(int maxEventLoopCount) {
+        return new VertxOptions()
                 .setPreferNativeTransport(true)
                 .setUseDaemonThread(true)
                 .setEventLoopPoolSize(
@@ -28,7 +40,7 @@ public final class VertxRuntime {
                 .setInternalBlockingPoolSize(4)
                 .setFileSystemOptions(new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+                        .setFileCachingEnabled(false));
     }
 
     /**

@@ -41,6 +41,12 @@ public sealed interface RunEvent extends Event {
      */
     record LimitExceeded(String limit, String usage) implements RunEvent {}
 
+    /**
+     * A ready host or service had a process that executes the file at {@code path}, which is relative if the file is in
+     * the build. An agent records each file once.
+     */
+    record ProgramStarted(String path, String digest) implements RunEvent {}
+
     /** Quiet had not come by the drain deadline. Recorded before the hosts are stopped. */
     record DrainDeadlinePassed() implements RunEvent {}
 

@@ -11,6 +11,7 @@ import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.Waits;
+import dev.effectcert.transport.Network;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
@@ -119,6 +120,11 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
             case LinkTarget.Service(String name) -> findServiceRoute(name);
             case LinkTarget.Host(int index) -> findHostRoute(index);
         };
+    }
+
+    @Override
+    public Network getNetwork() {
+        return launcher.getNetwork();
     }
 
     @Override

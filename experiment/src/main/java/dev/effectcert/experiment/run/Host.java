@@ -88,7 +88,7 @@ public final class Host extends Supervisor {
         recorder.recordEvent(new HostStarting(sender));
         links.startDelayMonitor(sender);
         HostSpec spec = plan.getManifest().host();
-        return new EngineCommand("host-" + index, spec.command(), spec.environment(), variables);
+        return new EngineCommand("host-" + index, spec.image(), spec.command(), spec.environment(), variables);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Checks what the types of a manifest's fields do not express. */
 final class ManifestValidator {
@@ -80,6 +81,7 @@ final class ManifestValidator {
                 service.name().matches("[A-Za-z][\\w-]{0,39}"),
                 path + ".name",
                 "must be a letter followed by at most 39 letters, digits, hyphens or underscores");
+        validateImage(path, service.image());
         validateProcess(path, service.command(), service.environment(), service.startTimeout());
         validatePlaceholders(path + ".readinessCommand", service.readinessCommand());
         boolean isUnique = variables.add(EnvironmentVariables.getServicePortName(service.name()))
@@ -100,7 +102,22 @@ final class ManifestValidator {
             variables.add(EnvironmentVariables.PEER_PROXY_PORT);
         }
         checks.requireRange("host.executors", host.executors(), 1, 100_000);
+        validateImage("host", host.image());
         validateProcess("host", host.command(), host.environment(), host.startTimeout());
+    }
+
+    private void validateImage(String path, @Nullable String image) {
+        Path root = Path.of("/build");
+        checks.require(
+                image == null
+                        || (image.matches("[^/\\x00][^\\x00]*")
+                                && !Path.of(image).normalize().startsWith("..")
+                                && manifest.files().stream()
+                                        .anyMatch(file -> root.resolve(image)
+                                                .normalize()
+                                                .startsWith(root.resolve(file).normalize()))),
+                path + ".image",
+                "\"" + image + "\" must be the relative path of an image layout or archive that \"files\" covers");
     }
 
     private void validateProcess(

@@ -3,12 +3,14 @@ package dev.effectcert.protocol.manifest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A process that all hosts share, such as a database. Services start in manifest order.
  *
  * @param readinessCommand exits 0 once the service is ready; when empty, an accepted TCP connection suffices
  * @param claimLink whether each host gets a second link to this service, which carries only dispatched claims
+ * @param image the path in the build of an OCI image layout or archive to use as the root file system
  */
 public record ServiceSpec(
         String name,
@@ -16,4 +18,15 @@ public record ServiceSpec(
         Map<String, String> environment,
         List<String> readinessCommand,
         boolean claimLink,
-        Duration startTimeout) {}
+        Duration startTimeout,
+        @Nullable String image) {
+    public ServiceSpec(
+            String name,
+            List<String> command,
+            Map<String, String> environment,
+            List<String> readinessCommand,
+            boolean claimLink,
+            Duration startTimeout) {
+        this(name, command, environment, readinessCommand, claimLink, startTimeout, null);
+    }
+}

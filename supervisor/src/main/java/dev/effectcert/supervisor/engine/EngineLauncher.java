@@ -1,10 +1,12 @@
 package dev.effectcert.supervisor.engine;
 
 import dev.effectcert.protocol.EnvironmentVariables;
+import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.manifest.Placeholders;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -35,6 +37,21 @@ public final class EngineLauncher implements AutoCloseable {
         this.hostCount = hostCount;
     }
 
+    public Network getNetwork() {
+        return sandbox.getNetwork();
+    }
+
+    /** Blocks while the build's images are unpacked, which must not count towards a {@code startTimeout}. */
+    void awaitImages() {
+        try {
+            sandbox.mountImages();
+        } catch (InvalidInputException e) {
+            throw new EngineStartException(String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
     ProcessGroup launchProcess(EngineCommand command) {
         ProcessGroup process;
         try {
@@ -49,6 +66,10 @@ public final class EngineLauncher implements AutoCloseable {
             throw new CancellationException("the launcher is closed");
         }
         return process;
+    }
+
+    void recordPrograms(Incarnation incarnation) {
+        runDirectory.getPrograms().recordPrograms(incarnation.getCommand(), incarnation.getProcess(), buildDirectory);
     }
 
     /** The message quotes the command before expansion, because an expanded one can hold the gateway token. */

@@ -67,6 +67,10 @@ public final class Incarnation {
         return number;
     }
 
+    ProcessGroup getProcess() {
+        return process;
+    }
+
     EngineCommand getCommand() {
         return command;
     }

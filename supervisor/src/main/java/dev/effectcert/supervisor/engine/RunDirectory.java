@@ -1,5 +1,6 @@
 package dev.effectcert.supervisor.engine;
 
+import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.sandbox.SandboxPaths;
@@ -38,6 +39,7 @@ public final class RunDirectory implements AutoCloseable {
 
     private final Path logs;
     private final Path data;
+    private final ProgramLog programs = new ProgramLog();
 
     public RunDirectory(Path root) {
         try {
@@ -52,13 +54,17 @@ public final class RunDirectory implements AutoCloseable {
     }
 
     /** Opens a sandbox that contains {@code buildDirectory} and this run's data and log directories. */
-    public Sandbox openSandbox(Isolation isolation, Path buildDirectory, int hostCount) {
+    public Sandbox openSandbox(Isolation isolation, Path buildDirectory, Manifest manifest, int hostCount) {
         try {
             return isolation.openSandbox(
                     new SandboxPaths(buildDirectory, data, logs, createDirectory(root.resolve("sandbox"))), hostCount);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
+    }
+
+    public ProgramLog getPrograms() {
+        return programs;
     }
 
     /**

@@ -12,7 +12,7 @@ import dev.effectcert.supervisor.task.Waits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -86,12 +86,13 @@ public final class Service extends Supervisor {
     }
 
     private EngineCommand createCommand(List<String> command) {
-        return new EngineCommand("service-" + getName(), command, spec.environment(), variables);
+        return new EngineCommand("service-" + getName(), spec.image(), command, spec.environment(), variables);
     }
 
     private boolean acceptsConnection() {
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), getPort()), CONNECT_TIMEOUT_MS);
+        try (SocketChannel channel = launcher.getNetwork().openSocket()) {
+            channel.socket()
+                    .connect(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), getPort()), CONNECT_TIMEOUT_MS);
             return true;
         } catch (IOException e) {
             return false;

@@ -78,6 +78,7 @@ public abstract class Supervisor implements AutoCloseable {
      * @throws EngineStartException if the process keeps exiting, or is not ready within its {@code startTimeout}
      */
     public void restoreReadiness() {
+        launcher.awaitImages();
         Deadline deadline = Deadline.fromTimeout(startTimeout);
         Incarnation incarnation = current;
         for (int attempt = 1; ; attempt++) {
@@ -85,6 +86,7 @@ public abstract class Supervisor implements AutoCloseable {
                 incarnation = launchIncarnation(incarnation == null ? 1 : incarnation.getNumber() + 1);
             }
             if (awaitReadiness(incarnation, deadline)) {
+                launcher.recordPrograms(incarnation);
                 return;
             }
             if (attempt == MAX_START_ATTEMPTS) {

@@ -81,6 +81,13 @@ public final class ProcessGroup implements AutoCloseable {
         return leaderPid;
     }
 
+    /** Returns /proc/PID/exe of each member. */
+    public List<Path> listExecutableLinks() {
+        return findMembers().stream()
+                .map(member -> Path.of("/proc/" + member.pid() + "/exe"))
+                .toList();
+    }
+
     public boolean isAlive() {
         CompletableFuture<?> pending = termination;
         return leader.isAlive() || (pending != null && !pending.isDone());

@@ -2,6 +2,7 @@ package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.supervisor.process.ProcessSpec;
+import dev.effectcert.transport.Network;
 import dev.effectcert.transport.TrafficLimits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,18 @@ public interface Sandbox extends AutoCloseable {
     default Map<String, String> createBaseEnvironment() {
         return ProcessSpec.createBaseEnvironment();
     }
+
+    /** Returns the network in which the processes listen and connect. */
+    default Network getNetwork() {
+        return Network.MACHINE;
+    }
+
+    /**
+     * Unpacks and mounts the manifest's images, on the first call.
+     *
+     * @throws dev.effectcert.protocol.InvalidInputException if an image is malformed
+     */
+    default void mountImages() throws IOException {}
 
     default TrafficLimits getTrafficLimits() {
         return TrafficLimits.UNLIMITED;

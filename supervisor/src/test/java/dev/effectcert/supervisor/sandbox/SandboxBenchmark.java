@@ -2,7 +2,6 @@ package dev.effectcert.supervisor.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import java.io.IOException;
@@ -24,7 +23,12 @@ class SandboxBenchmark {
         Path build = Files.createDirectory(root.resolve("build"));
         ProcessSpec spec = new ProcessSpec(List.of("true"), Map.of(), build, root.resolve("output"), 1000);
         long startNs = System.nanoTime();
-        try (Sandbox sandbox = new RunDirectory(root.resolve("run")).openSandbox(isolation, build, 200)) {
+        SandboxPaths paths = new SandboxPaths(
+                build,
+                Files.createDirectory(root.resolve("data")),
+                Files.createDirectory(root.resolve("logs")),
+                Files.createDirectory(root.resolve("scratch")));
+        try (Sandbox sandbox = isolation.openSandbox(paths, 200)) {
             long openedNs = System.nanoTime();
             List<ProcessGroup> groups = new ArrayList<>();
             for (int index = 0; index < 200; index++) {
