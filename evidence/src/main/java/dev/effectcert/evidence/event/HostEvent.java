@@ -89,6 +89,7 @@ public sealed interface HostEvent extends Event {
      * @param fromHost whether the host sent the message
      * @param idleTraffic whether an idle host sends this shape too, so that it may renew a lease on the whole host
      * @param blockedMessageCount how many later messages waited behind it
+     * @param connectionClosed whether either side closed the connection during the hold
      */
     record MessageHeld(
             Sender sender,
@@ -96,11 +97,15 @@ public sealed interface HostEvent extends Event {
             boolean fromHost,
             boolean idleTraffic,
             int blockedMessageCount,
+            boolean connectionClosed,
             long durationNs)
             implements HostEvent {}
 
     /** A service exited by itself. The agent restarts it. */
     record ServiceExited(String service, int exitCode) implements HostEvent {}
+
+    /** Recorded before the process is started. */
+    record ServiceStarting(String service) implements HostEvent {}
 
     record ServiceReady(String service) implements HostEvent {}
 }

@@ -34,6 +34,7 @@ import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
@@ -317,6 +318,8 @@ public final class StepDescriber {
                         Kind.FAULT,
                         "service exit",
                         "service " + exit.service() + " exited with code " + exit.exitCode());
+            case ServiceStarting start ->
+                new Text(Kind.DETAIL, "service start", "service " + start.service() + " is starting");
             case ServiceReady ready -> new Text(Kind.NEUTRAL, "service up", "service " + ready.service() + " is ready");
         };
     }

@@ -3,6 +3,7 @@ package dev.effectcert.supervisor.engine;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.supervisor.process.ProcessGroup;
@@ -55,6 +56,7 @@ public final class Service extends Supervisor {
 
     @Override
     protected EngineCommand prepareStart(int incarnation) {
+        recorder.recordEvent(new ServiceStarting(getName()));
         return createCommand(spec.command());
     }
 
