@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Selects records, by criteria that let a reader skip most others without decoding them. Immutable. */
 public final class RecordFilter {
     public static final RecordFilter ALL = new RecordFilter(null, new BitSet(), List.of(Event.class));
+    public static final RecordFilter NONE = new RecordFilter(new BitSet(), new BitSet(), List.of());
 
     private final @Nullable BitSet steps;
     private final BitSet workflows;

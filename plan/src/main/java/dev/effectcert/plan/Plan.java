@@ -47,8 +47,7 @@ public final class Plan {
         payloads = new Payloads(settings.payloads());
         firstSteps =
                 getWorkflows().stream().mapToInt(PlannedWorkflow::firstStep).toArray();
-        stepCount =
-                getWorkflows().getLast().firstStep() + getWorkflows().getLast().stepCount();
+        stepCount = getWorkflows().stream().mapToInt(PlannedWorkflow::stepCount).sum();
         controlStepCount = getWorkflows().stream()
                 .takeWhile(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL)
                 .mapToInt(PlannedWorkflow::stepCount)
@@ -100,6 +99,17 @@ public final class Plan {
         } catch (RuntimeException e) {
             throw new InvalidInputException(ScheduleFile.ERROR_PREFIX + e.getMessage(), e);
         }
+    }
+
+    /** Returns the plan of a cell of this run, which has the same thresholds and payloads. */
+    public Plan createCellPlan(
+            HostGroup hosts, List<PlannedWorkflow> workflows, List<Fault> faults, SortedSet<Integer> gatedSteps) {
+        return new Plan(
+                profile,
+                manifest,
+                new PlanSettings(settings.certifying(), settings.thresholds(), settings.payloads(), gatedSteps),
+                new Schedule(List.of(hosts), List.of(), List.of(), List.of(), List.of(), faults, workflows),
+                _ -> computeScheduleDigest());
     }
 
     /** Returns the content of a bundle's {@code schedule.json}. */
@@ -189,15 +199,7 @@ public final class Plan {
 
     /** Returns the indexes, within its workflow, of the steps on which {@code step} depends. */
     public List<Integer> getDependencies(int step) {
-        PlannedWorkflow workflow = getWorkflowOfStep(step);
-        int index = step - workflow.firstStep();
-        if (index == 0) {
-            return List.of();
-        }
-        if (workflow.branched()) {
-            return index == 3 ? List.of(1, 2) : List.of(0);
-        }
-        return List.of(index - 1);
+        return getWorkflowOfStep(step).getDependencies(step);
     }
 
     public Duration getQuietWindow() {

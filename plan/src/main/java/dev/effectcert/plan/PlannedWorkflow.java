@@ -1,5 +1,7 @@
 package dev.effectcert.plan;
 
+import java.util.List;
+
 /**
  * A workflow whose steps have the run-wide indexes from {@code firstStep}.
  *
@@ -16,10 +18,23 @@ public record PlannedWorkflow(
         boolean awaitsDispatch,
         boolean branched) {
 
+    /** Returns the indexes, within this workflow, of the steps on which the run-wide {@code step} depends. */
+    public List<Integer> getDependencies(int step) {
+        int index = step - firstStep;
+        if (index == 0) {
+            return List.of();
+        }
+        if (branched) {
+            return index == 3 ? List.of(1, 2) : List.of(0);
+        }
+        return List.of(index - 1);
+    }
+
     public enum Purpose {
         /** Runs before any race or fault, with equal payloads in all steps. */
         CONTROL,
         RACE,
+        /** Staged by a scenario, or run in a cell. */
         SCENARIO,
         /** Awaits dispatch only if a {@link Race} under load names it. */
         LOAD

@@ -9,6 +9,7 @@ import dev.effectcert.protocol.UnsupportedVersionException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,17 +17,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code seals.json}. It commits to every other byte of the bundle, so its digest is the evidence digest.
  *
+ * @param recordVersion the version of the records' encoding; null before format 3, which added those of cells
  * @param scheduleDigest null in format 1, which stored no schedule
  * @param seals the seals from the registry; a stream that could be neither closed nor recovered has none
  * @param exported the end of each stream file, which precedes the seal if the witness could not supply all batches
  */
 record BundleIndex(
         int formatVersion,
+        @Nullable Integer recordVersion,
         String runDigest,
         @Nullable String scheduleDigest,
         List<StreamSeal> seals,
         List<StreamSeal> exported) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
+    static final int RECORD_VERSION = 2;
     static final String SCHEDULE_FILE = "schedule.json";
     static final String INDEX_FILE = "seals.json";
     static final String RUN_FILE = "run.json";
@@ -47,6 +51,7 @@ record BundleIndex(
             if (!Arrays.equals(json, Json.encode(index))
                     || !Stream.of("runDigest", "seals", "exported").allMatch(tree::has)
                     || (index.scheduleDigest == null) != (version == 1)
+                    || !Objects.equals(index.recordVersion, version < 3 ? null : RECORD_VERSION)
                     || !isComplete(tree.path("seals"))
                     || !isComplete(tree.path("exported"))) {
                 throw new InvalidBundleException(INDEX_FILE + " was altered: it is not in canonical form");

@@ -1,7 +1,9 @@
 package dev.effectcert.evidence.stream;
 
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.protocol.Json;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -15,13 +17,17 @@ import java.util.Arrays;
 public final class RecordCodec {
     static final byte ATTEMPT = 1;
     static final byte NAMED_EVENT = 2;
+    /** Added to the kind of an event in a cell, whose number then follows the time. */
+    static final byte IN_CELL_FLAG = 0x10;
+
     private static final int MAX_FIXED_BYTES = 128;
 
     private RecordCodec() {}
 
     public static byte[] encodeRecord(EvidenceRecord record) {
+        Event event = record.event() instanceof InCell envelope ? envelope.event() : record.event();
         ByteBuffer output;
-        if (record.event() instanceof Attempt attempt) {
+        if (event instanceof Attempt attempt) {
             int charCount = attempt.logicalId().length()
                     + attempt.deliveryId().length()
                     + attempt.executionId().length()
@@ -35,8 +41,8 @@ public final class RecordCodec {
             putString(output, attempt.executionId());
             putString(output, attempt.payload());
         } else {
-            String typeName = record.event().getClass().getSimpleName();
-            byte[] json = Json.encode(record.event());
+            String typeName = event.getClass().getSimpleName();
+            byte[] json = Json.encode(event);
             output = startRecord(record, NAMED_EVENT, typeName.length() + json.length);
             putString(output, typeName);
             putVarint(output, json.length);
@@ -46,10 +52,14 @@ public final class RecordCodec {
     }
 
     private static ByteBuffer startRecord(EvidenceRecord record, byte kind, int variableBytes) {
-        ByteBuffer output = ByteBuffer.allocate(MAX_FIXED_BYTES + variableBytes).put(kind);
+        ByteBuffer output = ByteBuffer.allocate(MAX_FIXED_BYTES + variableBytes)
+                .put(record.event() instanceof InCell ? (byte) (kind | IN_CELL_FLAG) : kind);
         putVarint(output, record.id().agent());
         putVarint(output, record.id().sequence());
         putVarint(output, record.timeNs());
+        if (record.event() instanceof InCell envelope) {
+            putVarint(output, envelope.cell());
+        }
         return output;
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
@@ -39,14 +40,14 @@ final class RecordDecoder {
 
     private final byte[] bytes;
     private final int limit;
-    private final RecordFilter filter;
+    private final RecordFilter recordFilter;
     private int position;
 
     RecordDecoder(byte[] bytes, int position, int limit, RecordFilter filter) {
         this.bytes = bytes;
         this.position = position;
         this.limit = limit;
-        this.filter = filter;
+        recordFilter = filter;
     }
 
     void decodeRecords(Consumer<EvidenceRecord> consumer) throws CorruptStreamException {
@@ -65,16 +66,14 @@ final class RecordDecoder {
             int agent = readInt();
             long sequence = readVarint();
             long timeNs = readVarint();
-            Event event = switch (kind) {
-                case RecordCodec.ATTEMPT -> decodeAttempt();
-                case RecordCodec.NAMED_EVENT -> decodeNamedEvent();
-                default -> throw new IOException("unknown record kind " + kind);
-            };
+            Event event = (kind & RecordCodec.IN_CELL_FLAG) == 0
+                    ? decodeEvent(kind, recordFilter)
+                    : decodeCellEvent(kind & ~RecordCodec.IN_CELL_FLAG);
             if (event == null) {
                 return null;
             }
             EvidenceRecord record = new EvidenceRecord(new RecordId(agent, sequence), timeNs, event);
-            return kind == RecordCodec.ATTEMPT || filter.matchesRecord(record) ? record : null;
+            return kind == RecordCodec.ATTEMPT || recordFilter.matchesRecord(record) ? record : null;
         } catch (IOException | IndexOutOfBoundsException | ArithmeticException e) {
             throw new CorruptStreamException("a record cannot be decoded: " + e.getMessage(), e);
         }
@@ -86,7 +85,22 @@ final class RecordDecoder {
                 : Stream.of(type.asSubclass(Event.class));
     }
 
-    private @Nullable Attempt decodeAttempt() {
+    private @Nullable Event decodeEvent(int kind, RecordFilter filter) throws IOException {
+        return switch (kind) {
+            case RecordCodec.ATTEMPT -> decodeAttempt(filter);
+            case RecordCodec.NAMED_EVENT -> decodeNamedEvent(filter);
+            default -> throw new IOException("unknown record kind " + kind);
+        };
+    }
+
+    private @Nullable InCell decodeCellEvent(int kind) throws IOException {
+        int cell = readInt();
+        Event event =
+                decodeEvent(kind, recordFilter.mayMatchEvent(InCell.class, -1) ? RecordFilter.ALL : RecordFilter.NONE);
+        return event == null ? null : new InCell(cell, event);
+    }
+
+    private @Nullable Attempt decodeAttempt(RecordFilter filter) {
         int step = readInt();
         int host = readInt();
         int incarnation = readInt();
@@ -100,7 +114,7 @@ final class RecordDecoder {
         return null;
     }
 
-    private @Nullable Event decodeNamedEvent() throws IOException {
+    private @Nullable Event decodeNamedEvent(RecordFilter filter) throws IOException {
         String typeName = readString();
         Class<? extends Event> type = EVENT_TYPES.get(typeName);
         if (type == null) {

@@ -103,10 +103,10 @@ class BundleTest {
 
     @Test
     void shouldRefuseAnUnknownFormatVersion() throws IOException {
-        Files.writeString(directory.resolve("seals.json"), "{\"formatVersion\":3}");
+        Files.writeString(directory.resolve("seals.json"), "{\"formatVersion\":4}");
 
         assertThatThrownBy(() -> Bundle.open(directory))
-                .hasMessage("seals.json has formatVersion 3, but only 1 to 2 are supported");
+                .hasMessage("seals.json has formatVersion 4, but only 1 to 3 are supported");
     }
 
     private Bundle writeBundle() throws IOException {

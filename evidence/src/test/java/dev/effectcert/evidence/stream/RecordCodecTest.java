@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.CellEvent;
 import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -45,7 +47,7 @@ class RecordCodecTest {
     void shouldSkipExactlyTheRecordsThatFilterRejects(@ForAll long seed) throws Exception {
         Random random = new Random(seed);
         List<Class<? extends Event>> otherTypes = Stream.<Class<? extends Event>>of(
-                        RunEvent.class, WorkflowEvent.class, DeliveryEvent.CanaryPlanted.class)
+                        RunEvent.class, WorkflowEvent.class, DeliveryEvent.CanaryPlanted.class, CellEvent.InCell.class)
                 .filter(_ -> random.nextBoolean())
                 .toList();
         RecordFilter filter = RecordFilter.selectRecords(
@@ -81,6 +83,12 @@ class RecordCodecTest {
         assertThat(encodeHex(new RunEvent.Sealed())).isEqualTo("02020406" + "0c5365616c6564" + "047b7d");
     }
 
+    @Test
+    void shouldKeepTheEncodingOfCellRecords() {
+        assertThat(encodeHex(new CellEvent.InCell(5, new RunEvent.Sealed())))
+                .isEqualTo("12020406" + "0a" + "0c5365616c6564" + "047b7d");
+    }
+
     private static List<EvidenceRecord> decodeRecords(byte[] bytes, RecordFilter filter) throws CorruptStreamException {
         List<EvidenceRecord> records = new ArrayList<>();
         new RecordDecoder(bytes, 0, bytes.length, filter).decodeRecords(records::add);
@@ -99,12 +107,22 @@ class RecordCodecTest {
                     : Map.of(createValue(arguments[0], random), createValue(arguments[1], random));
         }
         Class<?> rawType = (Class<?>) type;
+        if (rawType.isSealed() && !rawType.isEnum()) {
+            // An envelope holds no other envelope.
+            List<Class<?>> subtypes = Stream.of(rawType.getPermittedSubclasses())
+                    .filter(subtype -> subtype != CellEvent.InCell.class)
+                    .toList();
+            return createValue(subtypes.get(random.nextInt(subtypes.size())), random);
+        }
         if (rawType.isRecord()) {
             List<Object> arguments = new ArrayList<>();
             for (var component : rawType.getRecordComponents()) {
                 arguments.add(createValue(component.getGenericType(), random));
             }
-            return rawType.getConstructors()[0].newInstance(arguments.toArray());
+            return rawType.getConstructor(Stream.of(rawType.getRecordComponents())
+                            .map(RecordComponent::getType)
+                            .toArray(Class<?>[]::new))
+                    .newInstance(arguments.toArray());
         }
         return switch (rawType.getSimpleName()) {
             case "int", "Integer" -> random.nextBoolean() ? random.nextInt() : random.nextInt(128);

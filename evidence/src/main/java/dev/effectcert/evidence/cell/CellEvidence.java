@@ -1,0 +1,141 @@
+package dev.effectcert.evidence.cell;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.RecordFilter;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.event.CellEvent.CellStarted;
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RunEvent;
+import dev.effectcert.evidence.event.RunEvent.LatencySample;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
+import dev.effectcert.plan.Plan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+
+/**
+ * One cell of a run, as evidence of its own: the cell's records without their envelopes, the records that concern its
+ * whole agent, and the plan that it declared. Records keep their ids, so the sequences have gaps, and only the evidence
+ * of the run shows whether any is missing. Immutable.
+ */
+public final class CellEvidence implements EvidenceSource {
+    private static final RecordFilter FILTER =
+            RecordFilter.selectRecords(new BitSet(), List.of(InCell.class, RunEvent.class, CanaryPlanted.class));
+
+    private final EvidenceSource source;
+    private final int cell;
+    private final List<EvidenceRecord> records;
+    private final CellDeclarations declarations = new CellDeclarations();
+    private final Plan plan;
+
+    private CellEvidence(
+            EvidenceSource source, int cell, List<EvidenceRecord> cellRecords, List<EvidenceRecord> agentRecords) {
+        this.source = source;
+        this.cell = cell;
+        List<EvidenceRecord> selectedRecords = new ArrayList<>(agentRecords);
+        for (EvidenceRecord record : cellRecords) {
+            if (!declarations.acceptRecord(record)) {
+                break;
+            }
+            selectedRecords.add(record);
+        }
+        selectedRecords.sort(Comparator.comparing(EvidenceRecord::id));
+        records = List.copyOf(selectedRecords);
+        plan = declarations.createPlan(source.getPlan(), getAgent());
+    }
+
+    /**
+     * Reads every cell of {@code source} in one pass, in the order of their numbers. If a declaration is missing from
+     * damaged evidence, the cell's records end before the first one that needs it.
+     */
+    public static List<CellEvidence> readCells(EvidenceSource source) {
+        SortedMap<RecordId, EvidenceRecord> recordsById = new ConcurrentSkipListMap<>();
+        source.scanRecords(FILTER, record -> recordsById.put(record.id(), record));
+        SortedMap<Integer, List<EvidenceRecord>> recordsByCell = new TreeMap<>();
+        Map<Integer, List<EvidenceRecord>> recordsByAgent = new HashMap<>();
+        for (EvidenceRecord record : recordsById.values()) {
+            switch (record.event()) {
+                case InCell(int cell, Event event) ->
+                    recordsByCell
+                            .computeIfAbsent(cell, _ -> new ArrayList<>())
+                            .add(new EvidenceRecord(record.id(), record.timeNs(), event));
+                case PhaseAbandoned _, ScenarioEnded _, LatencySample _ -> {}
+                default ->
+                    recordsByAgent
+                            .computeIfAbsent(record.id().agent(), _ -> new ArrayList<>())
+                            .add(record);
+            }
+        }
+        List<CellEvidence> cells = new ArrayList<>();
+        recordsByCell.forEach((cell, records) -> {
+            EvidenceRecord first = records.getFirst();
+            if (first.event() instanceof CellStarted) {
+                cells.add(new CellEvidence(
+                        source,
+                        cell,
+                        records,
+                        recordsByAgent.getOrDefault(first.id().agent(), List.of())));
+            }
+        });
+        return List.copyOf(cells);
+    }
+
+    /** Returns the cell's number, which is unique within the run. */
+    public int getCell() {
+        return cell;
+    }
+
+    public int getAgent() {
+        return records.getFirst().id().agent();
+    }
+
+    /** Returns each record once, in the order in which the agent recorded them. */
+    public List<EvidenceRecord> getRecords() {
+        return records;
+    }
+
+    /** Returns the id under which the engine knows {@code workflow}. */
+    public String getWorkflowId(int workflow) {
+        return declarations.getWorkflowId(workflow);
+    }
+
+    /** Returns the description of the whole run, whose profile does not describe the cell. */
+    @Override
+    public RunDescription getRun() {
+        return source.getRun();
+    }
+
+    /** Returns a plan with no races or scenarios, and one host group whose index is the cell's agent. */
+    @Override
+    public Plan getPlan() {
+        return plan;
+    }
+
+    @Override
+    public String getDigest() {
+        return source.getDigest();
+    }
+
+    /** All records are in the first stream of the cell's agent. No stream has a defect. */
+    @Override
+    public Optional<String> readStream(StreamId stream, Consumer<EvidenceRecord> consumer) {
+        if (stream.equals(new StreamId(getAgent(), 0, 0))) {
+            records.forEach(consumer);
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,77 @@
+package dev.effectcert.experiment.cell;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.proxy.message.Interception;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A small deployment with its own services, data and links, on which one experiment runs at a time. Its hosts,
+ * workflows, steps and faults are numbered from 0.
+ *
+ * <p>Every method is thread-safe, returns without blocking, and records what it does. Futures complete on any thread.
+ * They fail only if the cell does, as when a process does not start again.
+ */
+public interface Cell {
+    Manifest getManifest();
+
+    /** Returns {@link dev.effectcert.plan.Plan#getStallThreshold}: a hold far below it ends no lease. */
+    Duration getStallThreshold();
+
+    int getHostCount();
+
+    /** Returns the recorder of this cell's evidence, and so its clock. */
+    Recorder getRecorder();
+
+    /** Returns the messages of all hosts. The caller records what it does to them. */
+    Interception getInterception();
+
+    /** Replaces the listener. The initial one answers every request at once. */
+    void setListener(CellListener listener);
+
+    /** Adds a workflow to the cell's plan, without submitting it. */
+    CellWorkflow declareWorkflow(WorkflowSpec spec);
+
+    /** Sends one start request, even if {@code workflow} has started. Completes with whether {@code host} accepted it. */
+    CompletableFuture<Boolean> submitWorkflow(CellWorkflow workflow, int host);
+
+    /** Sends one dispatch request, whose claim entry is answered at once. Completes with whether {@code host} accepted it. */
+    CompletableFuture<Boolean> dispatchWorkflow(CellWorkflow workflow, int host);
+
+    /**
+     * Sends one status request, and records the first completion. Completes empty if the request fails. Like the two
+     * requests above, it fails at once if {@code host} is down or under a fault.
+     */
+    CompletableFuture<Optional<WorkflowStatus>> queryStatus(CellWorkflow workflow, int host);
+
+    /** Returns the latest incarnation of {@code host}, which may have exited. */
+    Sender getSender(int host);
+
+    /** Returns whether {@code host} is ready and under no fault. */
+    boolean isHostAvailable(int host);
+
+    /** Sends SIGKILL. Healing restarts the host. Here and below, {@code step} is the step under test. */
+    CellFault crashHost(int host, int step);
+
+    /** Sends SIGTERM. Healing waits for the exit, for at most {@code recoveryDeadline}, and restarts the host. */
+    CellFault stopHost(int host, int step);
+
+    CellFault pauseHost(int host, int step);
+
+    CellFault partitionHost(int host, Partition partition, int step);
+
+    /** Sends SIGKILL to every service. Healing restarts them. */
+    CellFault crashServices(int step);
+
+    /** Withholds {@code ack}, from {@link CellListener#onAttemptStored}. Healing closes its connection. */
+    CellFault withholdAck(Sender sender, int step, PendingResponse ack);
+
+    /** Resets every proxied connection of {@code host}, and completes with their number. The caller records it. */
+    CompletableFuture<Integer> resetConnections(int host);
+}

@@ -1,0 +1,18 @@
+package dev.effectcert.experiment.cell;
+
+import java.util.concurrent.CompletableFuture;
+
+/** A fault on the processes of a {@link Cell}. A host or service is under one such fault at a time. Thread-safe. */
+public interface CellFault {
+    /** Returns the index by which the cell's fault records name it. */
+    int getId();
+
+    /**
+     * Completes with true once the fault is in effect, or with false if it was skipped because its target was
+     * unavailable. Whether it landed is in the records: a stop lands at the exit, a partition once it holds traffic.
+     */
+    CompletableFuture<Boolean> getApplication();
+
+    /** Reverts the fault after its application, and completes once its targets are ready. Idempotent. */
+    CompletableFuture<?> healFault();
+}
