@@ -2,7 +2,6 @@ package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.event.DeliveryEvent.AbortedRequest;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
-import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -46,7 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange incomplete;
     // Records a malformed request of an unknown sender, if the bytes after the syntax error hold a step token.
     private @Nullable Runnable malformedRequestRecorder;
-    private @Nullable Sender lastSender;
+    private @Nullable Principal lastPrincipal;
     private boolean isEngineConnection;
     private boolean isInputClosed;
     private boolean isOutputClosed;
@@ -206,23 +205,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void startRequest(HttpRequest request) {
-        Sender sender = router.resolveSender(request);
-        if (sender != null || request.decoderResult().isSuccess()) {
-            lastSender = sender;
+        Principal principal = router.resolvePrincipal(request);
+        if (principal != null || request.decoderResult().isSuccess()) {
+            lastPrincipal = principal;
         }
         // Only a credential attributes a connection to this run's engine, rather than to any local process.
-        if (!isEngineConnection && sender != null && sender.isEngineHost()) {
+        if (!isEngineConnection && principal != null && principal.sender().isEngineHost()) {
             isEngineConnection = true;
             router.getLimiter().addConnection();
         }
         body.clear();
-        Exchange exchange = new Exchange(this, loop, lastSender, request);
+        Exchange exchange = new Exchange(this, loop, lastPrincipal, request);
         incomplete = exchange;
         if (request.decoderResult().isFailure()) {
             return;
         }
         // Without a sender, the body is read up to the limit, because it may hold a step token.
-        if (sender != null && HttpUtil.getContentLength(request, 0L) > body.maxCapacity()) {
+        if (principal != null && HttpUtil.getContentLength(request, 0L) > body.maxCapacity()) {
             refuseOversizedRequest(exchange);
         } else if (HttpUtil.is100ContinueExpected(request)) {
             var _ = channel.writeAndFlush(Responses.encodeContinue());
@@ -289,8 +288,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void endInput() {
         isOpen = false;
         isInputClosed = true;
-        if (incomplete != null && lastSender != null) {
-            loop.recordEvent(new AbortedRequest(lastSender, incomplete.getPath()));
+        if (incomplete != null && lastPrincipal != null) {
+            loop.recordEvent(incomplete.wrapEvent(new AbortedRequest(lastPrincipal.sender(), incomplete.getPath())));
         }
         incomplete = null;
         writeResponses();

@@ -3,7 +3,6 @@ package dev.effectcert.gateway;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StallMonitor;
-import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
@@ -115,7 +114,7 @@ final class ConnectionLoop {
 
     /** Returns the record of {@code request}, or null if the seal is committed. */
     @Nullable
-    EvidenceRecord recordRequest(DeliveryEvent request, Runnable onDurable) {
+    EvidenceRecord recordRequest(Event request, Runnable onDurable) {
         if (lane.isFull()) {
             setOverloaded(true);
         }

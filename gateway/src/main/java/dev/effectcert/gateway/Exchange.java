@@ -2,6 +2,7 @@ package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.protocol.Routes;
@@ -23,7 +24,7 @@ final class Exchange implements PendingResponse {
 
     private final Connection connection;
     private final ConnectionLoop loop;
-    private final @Nullable Sender sender;
+    private final @Nullable Principal principal;
     private final HttpMethod method;
     private final String path;
     private boolean keepAlive;
@@ -31,10 +32,10 @@ final class Exchange implements PendingResponse {
     private @Nullable ByteBuf response;
     private @Nullable PendingAttempt attempt;
 
-    Exchange(Connection connection, ConnectionLoop loop, @Nullable Sender sender, HttpRequest request) {
+    Exchange(Connection connection, ConnectionLoop loop, @Nullable Principal principal, HttpRequest request) {
         this.connection = connection;
         this.loop = loop;
-        this.sender = sender;
+        this.principal = principal;
         method = request.method();
         path = request.uri().equals(Routes.EFFECTS)
                 ? Routes.EFFECTS
@@ -48,7 +49,17 @@ final class Exchange implements PendingResponse {
 
     @Nullable
     Sender getSender() {
-        return sender;
+        return principal == null ? null : principal.sender();
+    }
+
+    @Nullable
+    Principal getPrincipal() {
+        return principal;
+    }
+
+    /** Attributes {@code event} to the sender's deployment, or to the main one if the sender is unknown. */
+    Event wrapEvent(Event event) {
+        return principal == null ? event : principal.tenant().wrapEvent(event);
     }
 
     HttpMethod getMethod() {
@@ -116,8 +127,8 @@ final class Exchange implements PendingResponse {
         // A parser's message quotes its input, so it may be long or hold an unpaired surrogate.
         byte[] bytes = problem.getBytes(StandardCharsets.UTF_8);
         String message = new String(bytes, 0, Math.min(bytes.length, MAX_PROBLEM_BYTES), StandardCharsets.UTF_8);
-        if (loop.recordRequest(new InvalidRequest(sender, path, message, bodyPrefix), () -> sendError(status, message))
-                == null) {
+        Event event = wrapEvent(new InvalidRequest(getSender(), path, message, bodyPrefix));
+        if (loop.recordRequest(event, () -> sendError(status, message)) == null) {
             sendGone();
         }
     }

@@ -1,7 +1,5 @@
 package dev.effectcert.gateway;
 
-import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
@@ -10,40 +8,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** The witness's HTTP endpoint for the hosts of one run on one agent. Methods are thread-safe and never block. */
-public interface Gateway {
-    /** Returns {@code http://127.0.0.1:PORT}. */
-    String getUrl();
+public interface Gateway extends DeploymentGateway {
+    /**
+     * Adds the cell numbered {@code cell}, whose valid requests go to {@code hooks}. Its record listener gets what
+     * {@link dev.effectcert.evidence.cell.CellEvidence} will hold.
+     */
+    DeploymentGateway openCell(int cell, GatewayHooks hooks);
+
+    GatewayCounters getCounters();
 
     /** Serves the same URL in the engine's {@code network} too. Call it before any other socket is bound there. */
     void listenInNetwork(Network network);
 
-    Recorder getRecorder();
-
-    /** Replaces the listener that gets each further record, in order. It runs under a lock, and must not block or record. */
-    void setRecordListener(Consumer<EvidenceRecord> listener);
-
-    /** Returns the bearer token of {@code sender}, which is the same on every call and valid for the whole run. */
-    String issueCredential(Sender sender);
-
-    GatewayCounters getCounters();
-
     /** Returns the cause in the first {@code HarnessFailed} record. */
     Optional<String> findHarnessFailure();
-
-    /**
-     * Partitions every incarnation of {@code host} from the witness, with effect before this method returns. An attempt
-     * from the host is read, but recorded only when the partition heals, even if its connection has closed by then. An
-     * ack to the host is held until then. Claims and gates are the harness's own probes, and are not held.
-     *
-     * @param onHeld runs on an event loop for each attempt or ack that is held, and must not block
-     */
-    void partitionHost(int host, Partition.Direction direction, Runnable onHeld);
-
-    /** Completes once the held requests of {@code host} are recorded and its held responses are sent. */
-    CompletableFuture<Void> healHost(int host);
 
     /** Plants canaries from now until the seal, and completes once one has passed through every shard. Idempotent. */
     CompletableFuture<Void> startCanaries();

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,7 +41,8 @@ public final class HttpGateway implements Gateway {
     private final Sequencer sequencer;
     private final GatewayLoops loops;
     private final SenderCredentials credentials = new SenderCredentials();
-    private final Partitions partitions = new Partitions();
+    private final Tenant mainTenant;
+    private final List<Tenant> tenants = new CopyOnWriteArrayList<>();
     private final Canaries canaries;
     private final Supplier<Acceptor> acceptors;
     private final String url;
@@ -67,10 +69,13 @@ public final class HttpGateway implements Gateway {
                         lane))
                 .toList();
         loops = new GatewayLoops(sequencer, connectionLoops, lanes);
-        RequestRouter router = new RequestRouter(config, credentials, partitions, hooks);
-        acceptors = () -> new Acceptor(connectionLoops, router);
-        url = acceptors.get().bindSocket(Network.MACHINE, 0);
-        canaries = new Canaries(vertx, config, loops, url, credentials.issueToken(Sender.CANARY));
+        mainTenant = new Tenant(Tenant.MAIN_DEPLOYMENT, hooks);
+        tenants.add(mainTenant);
+        RequestRouter router = new RequestRouter(config, credentials, hooks::onLimitExceeded);
+acceptors = () -> new Acceptor(connectionLoops, router);
+url = acceptors.get().bindSocket(Network.MACHINE, 0);
+        canaries = new Canaries(
+                vertx, config, loops, url, credentials.issueToken(new Principal(mainTenant, Sender.CANARY)));
         vertx.setPeriodic(SAMPLE_PERIOD_MS, _ -> {
             loops.recordLatencySample();
             loops.recordWitnessStall();
@@ -107,7 +112,14 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public String issueCredential(Sender sender) {
-        return credentials.issueToken(sender);
+        return credentials.issueToken(new Principal(mainTenant, sender));
+    }
+
+    @Override
+    public DeploymentGateway openCell(int cell, GatewayHooks hooks) {
+        Tenant tenant = new Tenant(cell, hooks);
+        tenants.add(tenant);
+        return new CellGateway(tenant, url, credentials, sequencer, loops);
     }
 
     @Override
@@ -127,12 +139,12 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public void partitionHost(int host, Partition.Direction direction, Runnable onHeld) {
-        partitions.partitionHost(host, direction, onHeld);
+        mainTenant.partitions().partitionHost(host, direction, onHeld);
     }
 
     @Override
     public CompletableFuture<Void> healHost(int host) {
-        partitions.healHost(host);
+        mainTenant.partitions().healHost(host);
         return loops.drainSockets();
     }
 
@@ -171,14 +183,14 @@ public final class HttpGateway implements Gateway {
     @Override
     public CompletableFuture<Optional<List<StreamSeal>>> commitSeal() {
         return loops.drainSockets()
-                .thenCompose(_ -> partitions.isEmpty() && sequencer.commitPreparedSeal()
+                .thenCompose(_ -> !hasPartition() && sequencer.commitPreparedSeal()
                         ? sealStreams().thenApply(Optional::of)
                         : CompletableFuture.completedFuture(Optional.empty()));
     }
 
     @Override
     public CompletableFuture<List<StreamSeal>> forceSeal() {
-        partitions.healAllHosts();
+        tenants.forEach(tenant -> tenant.partitions().healAllHosts());
         return loops.drainSockets().thenCompose(_ -> {
             sequencer.commitSeal();
             return sealStreams();
@@ -194,6 +206,10 @@ public final class HttpGateway implements Gateway {
         return closure.copy();
     }
 
+    private boolean hasPartition() {
+        return tenants.stream().anyMatch(tenant -> !tenant.partitions().isEmpty());
+    }
+
     private Lane openLane(WriterFactory writers, int index) {
         ContextInternal context = vertx.createEventLoopContext();
         return CompletableFuture.supplyAsync(
@@ -205,7 +221,7 @@ public final class HttpGateway implements Gateway {
     private CompletableFuture<Boolean> drainAndPrepare() {
         return loops.drainSockets()
                 .thenCompose(_ -> loops.flushRecords())
-                .thenApply(_ -> partitions.isEmpty() && sequencer.prepareSeal());
+                .thenApply(_ -> !hasPartition() && sequencer.prepareSeal());
     }
 
     /** Returns a copy, so that the timeout of one caller does not fail the seal for the next. */

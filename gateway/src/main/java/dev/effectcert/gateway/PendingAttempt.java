@@ -27,7 +27,8 @@ final class PendingAttempt {
 
     void recordAttempt() {
         runWhenConnected(Partition.Direction.FROM_HOST, () -> {
-            unackedRecord = loop.recordRequest(attempt, () -> hooks.onAttemptStored(attempt, exchange));
+            unackedRecord =
+                    loop.recordRequest(exchange.wrapEvent(attempt), () -> hooks.onAttemptStored(attempt, exchange));
             if (unackedRecord == null) {
                 exchange.sendGone();
             } else {
@@ -59,8 +60,8 @@ final class PendingAttempt {
         unackedRecord = null;
         loop.removeUnackedAttempt(record.id());
         if (anomaly != null) {
-            loop.recordEvent(new AckAnomaly(
-                    attempt.step(), attempt.sender(), record.id(), anomaly, loop.getElapsedNs(record.timeNs())));
+            loop.recordEvent(exchange.wrapEvent(new AckAnomaly(
+                    attempt.step(), attempt.sender(), record.id(), anomaly, loop.getElapsedNs(record.timeNs()))));
         }
     }
 }

@@ -1,6 +1,8 @@
 package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.CellEvent.CellStopped;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
@@ -29,11 +31,14 @@ import java.util.Set;
 
 /** Derives the accrued quiet from an agent's events in sequence order. Guarded by the lock of {@link Sequencer}. */
 final class QuietTracker {
+    /** A host by index, a service by name or a fault by id, within its deployment. */
+    private record Subject(int cell, Object key) {}
+
     private final long canaryLapseNs;
-    // Hosts by index, services by name and faults by id. Quiet accrues only while all three are empty.
-    private final Set<Integer> unreadyHosts = new HashSet<>();
-    private final Set<String> unreadyServices = new HashSet<>();
-    private final Set<Integer> activeFaults = new HashSet<>();
+    // Quiet accrues only while both are empty, apart from the entries of stopped cells.
+    private final Set<Subject> unreadyProcesses = new HashSet<>();
+    private final Set<Subject> activeFaults = new HashSet<>();
+    private final Set<Integer> stoppedCells = new HashSet<>();
     private boolean isQuietPhase;
     private boolean isPastDrainDeadline;
     private long quietStartNs;
@@ -46,20 +51,32 @@ final class QuietTracker {
     }
 
     void observeEvent(Event event, long timeNs) {
+        if (event instanceof InCell(int cell, Event cellEvent)) {
+            observeEvent(cell, cellEvent, timeNs);
+        } else {
+            observeEvent(Tenant.MAIN_DEPLOYMENT, event, timeNs);
+        }
+    }
+
+    private void observeEvent(int cell, Event event, long timeNs) {
         if (restartsQuiet(event, timeNs)) {
             quietStartNs = timeNs;
         }
         switch (event) {
             case Attempt _ -> {}
             case CanaryPlanted _ -> lastCanaryNs = timeNs;
-            case HostStarting starting -> unreadyHosts.add(starting.sender().host());
-            case HostExited exited -> unreadyHosts.add(exited.sender().host());
-            case HostReady ready -> unreadyHosts.remove(ready.sender().host());
-            case ServiceExited exited -> unreadyServices.add(exited.service());
-            case ServiceReady ready -> unreadyServices.remove(ready.service());
-            case FaultStarted started -> activeFaults.add(started.fault());
-            case FaultHealed healed -> activeFaults.remove(healed.fault());
-            case FaultSkipped skipped -> activeFaults.remove(skipped.fault());
+            case HostStarting starting ->
+                unreadyProcesses.add(new Subject(cell, starting.sender().host()));
+            case HostExited exited ->
+                unreadyProcesses.add(new Subject(cell, exited.sender().host()));
+            case HostReady ready ->
+                unreadyProcesses.remove(new Subject(cell, ready.sender().host()));
+            case ServiceExited exited -> unreadyProcesses.add(new Subject(cell, exited.service()));
+            case ServiceReady ready -> unreadyProcesses.remove(new Subject(cell, ready.service()));
+            case FaultStarted started -> activeFaults.add(new Subject(cell, started.fault()));
+            case FaultHealed healed -> activeFaults.remove(new Subject(cell, healed.fault()));
+            case FaultSkipped skipped -> activeFaults.remove(new Subject(cell, skipped.fault()));
+            case CellStopped _ -> stoppedCells.add(cell);
             case PhaseStarted started -> isQuietPhase = started.phase() == Phase.QUIET;
             case DrainDeadlinePassed _ -> isPastDrainDeadline = true;
             default -> {}
@@ -71,8 +88,8 @@ final class QuietTracker {
     }
 
     long getAccruedNs(long nowNs) {
-        boolean isEngineReady = isPastDrainDeadline || (unreadyHosts.isEmpty() && unreadyServices.isEmpty());
-        return isQuietPhase && isEngineReady && activeFaults.isEmpty() && !hasCanaryLapsed(nowNs)
+        boolean isEngineReady = isPastDrainDeadline || areAllStopped(unreadyProcesses);
+        return isQuietPhase && isEngineReady && areAllStopped(activeFaults) && !hasCanaryLapsed(nowNs)
                 ? nowNs - quietStartNs
                 : 0;
     }
@@ -88,6 +105,10 @@ final class QuietTracker {
                 true;
             default -> false;
         };
+    }
+
+    private boolean areAllStopped(Set<Subject> subjects) {
+        return subjects.stream().allMatch(subject -> stoppedCells.contains(subject.cell()));
     }
 
     private boolean hasCanaryLapsed(long nowNs) {

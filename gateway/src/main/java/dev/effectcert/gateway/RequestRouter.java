@@ -1,6 +1,7 @@
 package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.ClaimEntry;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +35,15 @@ final class RequestRouter {
     private final Plan plan;
     private final StepTokens stepTokens;
     private final SenderCredentials credentials;
-    private final Partitions partitions;
-    private final GatewayHooks hooks;
+
     private final TrafficLimiter limiter;
 
-    RequestRouter(GatewayConfig config, SenderCredentials credentials, Partitions partitions, GatewayHooks hooks) {
+    RequestRouter(GatewayConfig config, SenderCredentials credentials, Consumer<LimitExceeded> limitHandler) {
         plan = config.plan();
         stepTokens = config.stepTokens();
         this.credentials = credentials;
-        this.partitions = partitions;
-        this.hooks = hooks;
-        limiter = new TrafficLimiter(config.limits(), plan.getStepCount(), System::nanoTime, hooks::onLimitExceeded);
+
+        limiter = new TrafficLimiter(config.limits(), plan.getStepCount(), System::nanoTime, limitHandler);
     }
 
     TrafficLimiter getLimiter() {
@@ -51,15 +51,15 @@ final class RequestRouter {
     }
 
     @Nullable
-    Sender resolveSender(HttpRequest request) {
-        return credentials.resolveSender(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    Principal resolvePrincipal(HttpRequest request) {
+        return credentials.resolvePrincipal(request.headers().get(HttpHeaderNames.AUTHORIZATION));
     }
 
     /** Takes a {@code body} that is valid only during the call. */
     void routeRequest(Exchange exchange, ByteBuf body) {
         try {
-            Sender sender = exchange.getSender();
-            if (sender == null) {
+            Principal principal = exchange.getPrincipal();
+            if (principal == null) {
                 throw new InvalidRequestException(
                         HttpResponseStatus.UNAUTHORIZED,
                         "the Authorization header must be \"Bearer\" and the value of "
@@ -71,13 +71,13 @@ final class RequestRouter {
                         "the method must be POST, but is " + exchange.getMethod());
             }
             if (exchange.getPath().equals(Routes.EFFECTS)) {
-                acceptEffect(exchange, sender, RequestFields.parseBody(body, EFFECT_FIELDS));
+                acceptEffect(exchange, principal, RequestFields.parseBody(body, EFFECT_FIELDS));
             } else if (exchange.getLoop().isSealCommitted()) {
                 exchange.sendGone();
             } else {
-                routeProbe(exchange, sender, body);
+                routeProbe(exchange, principal, body);
             }
-            if (sender.isEngineHost()) {
+            if (principal.sender().isEngineHost()) {
                 limiter.countRequest();
             }
         } catch (InvalidRequestException e) {
@@ -99,19 +99,28 @@ final class RequestRouter {
         }
     }
 
-    private void acceptEffect(Exchange exchange, Sender sender, RequestFields fields) throws InvalidRequestException {
+    private void acceptEffect(Exchange exchange, Principal principal, RequestFields fields)
+            throws InvalidRequestException {
+        Sender sender = principal.sender();
+        Tenant tenant = principal.tenant();
         Attempt attempt = new Attempt(
-                resolveStep(sender, fields),
+                resolveStep(principal, fields),
                 sender,
                 fields.getId("logicalId"),
                 fields.getId("deliveryId"),
                 fields.getId("executionId"),
                 fields.getText("payload", Limits.MAX_PAYLOAD_BYTES));
-        new PendingAttempt(attempt, exchange, sender.equals(Sender.CANARY) ? CANARY_HOOKS : hooks, partitions)
+        new PendingAttempt(
+                        attempt,
+                        exchange,
+                        sender.equals(Sender.CANARY) ? CANARY_HOOKS : tenant.hooks(),
+                        tenant.partitions())
                 .recordAttempt();
     }
 
-    private void routeProbe(Exchange exchange, Sender sender, ByteBuf body) throws InvalidRequestException {
+    private void routeProbe(Exchange exchange, Principal principal, ByteBuf body) throws InvalidRequestException {
+        Sender sender = principal.sender();
+        GatewayHooks hooks = principal.tenant().hooks();
         switch (exchange.getPath()) {
             case Routes.CLAIM_ENTRIES -> {
                 RequestFields fields = RequestFields.parseBody(body, CLAIM_ENTRY_FIELDS);
@@ -125,7 +134,7 @@ final class RequestRouter {
             }
             case Routes.GATE_ENTRIES -> {
                 RequestFields fields = RequestFields.parseBody(body, GATE_ENTRY_FIELDS);
-                hooks.onGateEntry(sender, resolveStep(sender, fields), fields.getId("executionId"), exchange);
+                hooks.onGateEntry(sender, resolveStep(principal, fields), fields.getId("executionId"), exchange);
             }
             default ->
                 throw new InvalidRequestException(
@@ -133,11 +142,22 @@ final class RequestRouter {
         }
     }
 
-    private int resolveStep(Sender sender, RequestFields fields) throws InvalidRequestException {
-        int step = stepTokens.resolveStep(fields.getId("stepToken"));
-        if (step == StepTokens.NO_STEP) {
+    private int resolveStep(Principal principal, RequestFields fields) throws InvalidRequestException {
+        StepTokens.Target target = stepTokens.resolveToken(fields.getId("stepToken"));
+        if (target == null) {
             throw new InvalidRequestException("stepToken was not issued in this run");
         }
+        if (target.cell() != principal.tenant().cell()) {
+            throw new InvalidRequestException(
+                    "stepToken was issued to another deployment of this run, so the deployments share state; "
+                            + "keep all state in the manifest's services and in "
+                            + EnvironmentVariables.DATA_DIRECTORY);
+        }
+        int step = target.step();
+        if (principal.tenant().isCell()) {
+            return step;
+        }
+        Sender sender = principal.sender();
         boolean isEngineStep = step < plan.getStepCount();
         boolean isCanaryStep = step >= plan.getFirstCanaryStep();
         if (isEngineStep != sender.isEngineHost() || isCanaryStep != sender.equals(Sender.CANARY)) {
@@ -151,6 +171,6 @@ final class RequestRouter {
         return TOKEN_CANDIDATE
                 .matcher(body.toString(StandardCharsets.ISO_8859_1))
                 .results()
-                .anyMatch(candidate -> stepTokens.resolveStep(candidate.group()) != StepTokens.NO_STEP);
+                .anyMatch(candidate -> stepTokens.resolveToken(candidate.group()) != null);
     }
 }

@@ -1,6 +1,5 @@
 package dev.effectcert.gateway;
 
-import dev.effectcert.evidence.event.Sender;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -9,22 +8,22 @@ import org.jspecify.annotations.Nullable;
 final class SenderCredentials {
     private static final String SCHEME = "Bearer ";
 
-    private final Map<Sender, String> tokensBySender = new ConcurrentHashMap<>();
-    private final Map<String, Sender> sendersByToken = new ConcurrentHashMap<>();
+    private final Map<Principal, String> tokensByPrincipal = new ConcurrentHashMap<>();
+    private final Map<String, Principal> principalsByToken = new ConcurrentHashMap<>();
 
-    String issueToken(Sender sender) {
-        return tokensBySender.computeIfAbsent(sender, _ -> {
+    String issueToken(Principal principal) {
+        return tokensByPrincipal.computeIfAbsent(principal, _ -> {
             String token = StepTokens.generateKey();
-            sendersByToken.put(token, sender);
+            principalsByToken.put(token, principal);
             return token;
         });
     }
 
-    /** Returns the sender that the value of an {@code Authorization} header identifies, or null. */
+    /** Returns the principal that the value of an {@code Authorization} header identifies, or null. */
     @Nullable
-    Sender resolveSender(@Nullable String authorization) {
+    Principal resolvePrincipal(@Nullable String authorization) {
         return authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-                ? sendersByToken.get(authorization.substring(SCHEME.length()).strip())
+                ? principalsByToken.get(authorization.substring(SCHEME.length()).strip())
                 : null;
     }
 }

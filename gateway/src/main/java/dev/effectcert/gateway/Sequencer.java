@@ -2,7 +2,8 @@ package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
-import dev.effectcert.evidence.event.DeliveryEvent;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.Event;
@@ -11,6 +12,8 @@ import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.plan.Plan;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ final class Sequencer {
     private final BitSet deliveredSteps;
     private final int agent;
     private Consumer<EvidenceRecord> recordListener = _ -> {};
+    private final Map<Integer, Consumer<EvidenceRecord>> listenersByCell = new HashMap<>();
     private State state = State.OPEN;
     private long preparedQuietStartNs;
     private long nextSequence;
@@ -52,6 +56,10 @@ final class Sequencer {
         recordListener = listener;
     }
 
+    synchronized void setCellListener(int cell, Consumer<EvidenceRecord> listener) {
+        listenersByCell.put(cell, listener);
+    }
+
     long getTimeNs() {
         return System.nanoTime() - originNs;
     }
@@ -67,7 +75,7 @@ final class Sequencer {
     }
 
     /** Returns null once the seal is committed. The calling loop must queue the record before its next task. */
-    synchronized @Nullable EvidenceRecord sequenceRequest(DeliveryEvent request) {
+    synchronized @Nullable EvidenceRecord sequenceRequest(Event request) {
         return isCommitted() ? null : createRecord(request);
     }
 
@@ -135,7 +143,18 @@ final class Sequencer {
             state = State.SEALED;
         }
         EvidenceRecord record = new EvidenceRecord(new RecordId(agent, nextSequence++), timeNs, event);
-        recordListener.accept(record);
+        notifyListeners(record);
         return record;
+    }
+
+    private void notifyListeners(EvidenceRecord record) {
+        if (record.event() instanceof InCell(int cell, Event event)) {
+            listenersByCell.getOrDefault(cell, _ -> {}).accept(new EvidenceRecord(record.id(), record.timeNs(), event));
+            return;
+        }
+        recordListener.accept(record);
+        if (CellEvidence.concernsEveryCell(record.event())) {
+            listenersByCell.values().forEach(listener -> listener.accept(record));
+        }
     }
 }

@@ -6,14 +6,15 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Mints and resolves the step tokens of one run, with no table. A token is one AES block that holds the step index and
- * 96 zero bits, so a forged token is accepted with probability 2^-96. Thread-safe.
+ * Mints and resolves the step tokens of one run, with no table. A token is one AES block that holds the step index, the
+ * deployment and 64 zero bits, so a forged token is accepted in a deployment with probability 2^-96. Thread-safe.
  */
 public final class StepTokens {
-    /** What {@link #resolveStep} returns for a token that this run did not mint. */
-    public static final int NO_STEP = -1;
+    /** The step of a token, and its {@link Tenant#cell}. */
+    record Target(int cell, int step) {}
 
     private static final int BLOCK_BYTES = 16;
     private static final int TOKEN_LENGTH = 22;
@@ -42,23 +43,31 @@ public final class StepTokens {
         return ENCODER.encodeToString(key);
     }
 
+    /** Mints the token of a step of the main deployment. */
     public String mintToken(int step) {
-        byte[] block = ByteBuffer.allocate(BLOCK_BYTES).putInt(step).array();
+        return mintCellToken(Tenant.MAIN_DEPLOYMENT, step);
+    }
+
+    public String mintCellToken(int cell, int step) {
+        byte[] block =
+                ByteBuffer.allocate(BLOCK_BYTES).putInt(step).putInt(cell + 1).array();
         return ENCODER.encodeToString(transformBlock(encryptor.get(), block));
     }
 
-    /** Returns the step of {@code token}, or {@link #NO_STEP}. */
-    public int resolveStep(String token) {
+    /** Returns null for a token that this run did not mint. */
+    @Nullable
+    Target resolveToken(String token) {
         if (token.length() != TOKEN_LENGTH || LAST_CHARACTERS.indexOf(token.charAt(TOKEN_LENGTH - 1)) < 0) {
-            return NO_STEP;
+            return null;
         }
         try {
             ByteBuffer block = ByteBuffer.wrap(
                     transformBlock(decryptor.get(), Base64.getUrlDecoder().decode(token)));
             int step = block.getInt();
-            return step >= 0 && block.getInt() == 0 && block.getLong() == 0 ? step : NO_STEP;
+            int cell = block.getInt() - 1;
+            return step >= 0 && block.getLong() == 0 ? new Target(cell, step) : null;
         } catch (IllegalArgumentException _) {
-            return NO_STEP;
+            return null;
         }
     }
 

@@ -12,18 +12,21 @@ class StepTokensTest {
 
     @Property(seed = "1")
     void shouldResolveOnlyItsOwnTokens(@ForAll @IntRange(min = 0) int step) {
-        assertThat(tokens.resolveStep(tokens.mintToken(step))).isEqualTo(step);
-        assertThat(new StepTokens("BAAAAAAAAAAAAAAAAAAAAA").resolveStep(tokens.mintToken(step)))
-                .isEqualTo(StepTokens.NO_STEP);
+        assertThat(tokens.resolveToken(tokens.mintToken(step)))
+                .isEqualTo(new StepTokens.Target(Tenant.MAIN_DEPLOYMENT, step));
+        assertThat(tokens.resolveToken(tokens.mintCellToken(0, step))).isEqualTo(new StepTokens.Target(0, step));
+        assertThat(new StepTokens("BAAAAAAAAAAAAAAAAAAAAA").resolveToken(tokens.mintToken(step)))
+                .isNull();
     }
 
     @Property(seed = "1", tries = 3000)
     void shouldRejectTokenWithOneChangedCharacter(
             @ForAll @IntRange(max = 21) int index, @ForAll @CharRange(from = ' ', to = '~') char replacement) {
         StringBuilder token = new StringBuilder(tokens.mintToken(5));
-        int expectedStep = token.charAt(index) == replacement ? 5 : StepTokens.NO_STEP;
+        var expectedTarget =
+                token.charAt(index) == replacement ? new StepTokens.Target(Tenant.MAIN_DEPLOYMENT, 5) : null;
         token.setCharAt(index, replacement);
 
-        assertThat(tokens.resolveStep(token.toString())).isEqualTo(expectedStep);
+        assertThat(tokens.resolveToken(token.toString())).isEqualTo(expectedTarget);
     }
 }

@@ -68,16 +68,14 @@ public final class CellEvidence implements EvidenceSource {
         SortedMap<Integer, List<EvidenceRecord>> recordsByCell = new TreeMap<>();
         Map<Integer, List<EvidenceRecord>> recordsByAgent = new HashMap<>();
         for (EvidenceRecord record : recordsById.values()) {
-            switch (record.event()) {
-                case InCell(int cell, Event event) ->
-                    recordsByCell
-                            .computeIfAbsent(cell, _ -> new ArrayList<>())
-                            .add(new EvidenceRecord(record.id(), record.timeNs(), event));
-                case PhaseAbandoned _, ScenarioEnded _, LatencySample _ -> {}
-                default ->
-                    recordsByAgent
-                            .computeIfAbsent(record.id().agent(), _ -> new ArrayList<>())
-                            .add(record);
+            if (record.event() instanceof InCell(int cell, Event event)) {
+                recordsByCell
+                        .computeIfAbsent(cell, _ -> new ArrayList<>())
+                        .add(new EvidenceRecord(record.id(), record.timeNs(), event));
+            } else if (concernsEveryCell(record.event())) {
+                recordsByAgent
+                        .computeIfAbsent(record.id().agent(), _ -> new ArrayList<>())
+                        .add(record);
             }
         }
         List<CellEvidence> cells = new ArrayList<>();
@@ -92,6 +90,15 @@ public final class CellEvidence implements EvidenceSource {
             }
         });
         return List.copyOf(cells);
+    }
+
+    /** Returns whether {@code event}, which is in no cell, describes its agent and not only the main deployment. */
+    public static boolean concernsEveryCell(Event event) {
+        return event instanceof CanaryPlanted
+                || (event instanceof RunEvent
+                        && !(event instanceof PhaseAbandoned
+                                || event instanceof ScenarioEnded
+                                || event instanceof LatencySample));
     }
 
     /** Returns the cell's number, which is unique within the run. */

@@ -1,0 +1,59 @@
+package dev.effectcert.gateway;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Partition;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A cell's view of the gateway, whose sockets, order of records and seal all deployments share. */
+record CellGateway(Tenant tenant, String url, SenderCredentials credentials, Sequencer sequencer, GatewayLoops loops)
+        implements DeploymentGateway, Recorder {
+    @Override
+    public String getUrl() {
+        return url;
+    }
+
+    @Override
+    public Recorder getRecorder() {
+        return this;
+    }
+
+    @Override
+    public void setRecordListener(Consumer<EvidenceRecord> listener) {
+        sequencer.setCellListener(tenant.cell(), listener);
+    }
+
+    @Override
+    public String issueCredential(Sender sender) {
+        return credentials.issueToken(new Principal(tenant, sender));
+    }
+
+    @Override
+    public void partitionHost(int host, Partition.Direction direction, Runnable onHeld) {
+        tenant.partitions().partitionHost(host, direction, onHeld);
+    }
+
+    @Override
+    public CompletableFuture<Void> healHost(int host) {
+        tenant.partitions().healHost(host);
+        return loops.drainSockets();
+    }
+
+    @Override
+    public void recordEvent(Event event) {
+        loops.recordEvent(tenant.wrapEvent(event));
+    }
+
+    @Override
+    public CompletableFuture<Void> flushRecords() {
+        return loops.flushRecords();
+    }
+
+    @Override
+    public long getTimeNs() {
+        return loops.getTimeNs();
+    }
+}

@@ -1,0 +1,6 @@
+package dev.effectcert.gateway;
+
+import dev.effectcert.evidence.event.Sender;
+
+/** Whom a credential identifies. */
+record Principal(Tenant tenant, Sender sender) {}
