@@ -5,6 +5,7 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.experiment.fault.Breakpoints;
 import dev.effectcert.experiment.fault.FaultInjector;
 import dev.effectcert.experiment.fault.FaultLog;
@@ -67,8 +68,15 @@ final class PhaseRunner {
     void runPhase(Phase phase) {
         context.recordEvent(new PhaseStarted(phase));
         switch (phase) {
-            case SERVICES -> deployment.startServices();
-            case HOSTS -> deployment.startHosts(proxy);
+            case SERVICES -> {
+                if (context.assignment().runsServices()) {
+                    deployment.startServices();
+                }
+            }
+            case HOSTS -> {
+                context.recordEvent(new ServiceLatencyMonitored());
+                deployment.startHosts(proxy, context.listOwnHosts());
+            }
             case CONTROLS -> runControls();
             case RACES -> runUnlessAbandoned(phase, this::runIdleRaces);
             case SCENARIOS -> runUnlessAbandoned(phase, scenarios::runPairScenarios);

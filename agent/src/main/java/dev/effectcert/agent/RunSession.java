@@ -108,8 +108,8 @@ final class RunSession implements AutoCloseable {
         directory.getPrograms().setListener(gateway.getRecorder()::recordEvent);
         Vertx vertx = VertxRuntime.createVertx(HOST_EVENT_LOOP_COUNT, sandbox.getNetwork());
         context = new RunContext(assignment, plan, gateway, tasks, vertx);
-        deployment = new Deployment(context, directory, sandbox);
-        proxy = new LinkProxy(plan, run.runId(), deployment, tunnelClient, gateway.getRecorder());
+        deployment = context.createMainDeployment(directory, sandbox);
+        proxy = context.openProxy(deployment, tunnelClient);
         faultLog = new FaultLog(gateway.getRecorder(), context.listOwnFaults());
         phases = new PhaseRunner(context, deployment, proxy, faultLog, hooks);
         sandbox.startMonitor(this::stopAtLimit, this::recordFailure);

@@ -23,7 +23,12 @@ record CellGateway(Tenant tenant, String url, SenderCredentials credentials, Seq
 
     @Override
     public void setRecordListener(Consumer<EvidenceRecord> listener) {
-        sequencer.setCellListener(tenant.cell(), listener);
+        sequencer.setCellListener(tenant.getCell(), listener);
+    }
+
+    @Override
+    public void setHooks(GatewayHooks hooks) {
+        tenant.setHooks(hooks);
     }
 
     @Override
@@ -33,12 +38,12 @@ record CellGateway(Tenant tenant, String url, SenderCredentials credentials, Seq
 
     @Override
     public void partitionHost(int host, Partition.Direction direction, Runnable onHeld) {
-        tenant.partitions().partitionHost(host, direction, onHeld);
+        tenant.getPartitions().partitionHost(host, direction, onHeld);
     }
 
     @Override
     public CompletableFuture<Void> healHost(int host) {
-        tenant.partitions().healHost(host);
+        tenant.getPartitions().healHost(host);
         return loops.drainSockets();
     }
 

@@ -34,7 +34,7 @@ final class ConnectionLoop {
     private final EventLoop eventLoop;
     private final Lane lane;
     private final RequestBuffer requests;
-    private final long stallThresholdNs;
+    private final long lateAckThresholdNs;
     private final Set<Connection> connections = new HashSet<>();
     private final Map<RecordId, PendingAttempt> unackedAttempts = new HashMap<>();
     private final SingleWriterRecorder latenciesNs = new SingleWriterRecorder(GatewayLoops.LATENCY_DIGITS);
@@ -46,7 +46,7 @@ final class ConnectionLoop {
         this.eventLoop = eventLoop;
         this.lane = lane;
         requests = new RequestBuffer(lane, this::submitTask);
-        stallThresholdNs = config.plan().getStallThreshold().toNanos();
+        lateAckThresholdNs = config.plan().getSettleTime().toNanos();
         stalls = new StallMonitor(config.plan().getStallThreshold(), this::recordEvent);
         stalls.monitorEventLoop(eventLoop);
         lane.addDrainHandler(() -> submitTask(() -> setOverloaded(false)));
@@ -65,8 +65,8 @@ final class ConnectionLoop {
         return sequencer.getTimeNs() - timeNs;
     }
 
-    boolean isPastStallThreshold(long timeNs) {
-        return getElapsedNs(timeNs) > stallThresholdNs;
+    boolean isAckLate(long timeNs) {
+        return getElapsedNs(timeNs) > lateAckThresholdNs;
     }
 
     boolean isSealCommitted() {

@@ -17,6 +17,9 @@ public interface DeploymentGateway {
 
     Recorder getRecorder();
 
+    /** Replaces the receiver of the valid requests. */
+    void setHooks(GatewayHooks hooks);
+
     /** Replaces the listener that gets each further record, in order. It runs under a lock, and must not block or record. */
     void setRecordListener(Consumer<EvidenceRecord> listener);
 

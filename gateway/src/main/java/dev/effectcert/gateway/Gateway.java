@@ -1,8 +1,6 @@
 package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.StreamSeal;
-import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.Partition;
 import dev.effectcert.transport.Network;
 import java.time.Duration;
 import java.util.List;
@@ -12,10 +10,10 @@ import java.util.concurrent.CompletableFuture;
 /** The witness's HTTP endpoint for the hosts of one run on one agent. Methods are thread-safe and never block. */
 public interface Gateway extends DeploymentGateway {
     /**
-     * Adds the cell numbered {@code cell}, whose valid requests go to {@code hooks}. Its record listener gets what
+     * Adds the cell numbered {@code cell}. Its record listener gets what
      * {@link dev.effectcert.evidence.cell.CellEvidence} will hold.
      */
-    DeploymentGateway openCell(int cell, GatewayHooks hooks);
+    DeploymentGateway openCell(int cell);
 
     GatewayCounters getCounters();
 

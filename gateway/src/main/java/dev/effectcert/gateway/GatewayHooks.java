@@ -1,10 +1,12 @@
 package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.ClaimEntry;
 import dev.effectcert.protocol.ClaimResult;
+import java.util.Optional;
 
 /**
  * Receives the valid requests of engine hosts and control racers, never those of canaries. Methods are called
@@ -12,6 +14,11 @@ import dev.effectcert.protocol.ClaimResult;
  * dev.effectcert.evidence.event.DeliveryEvent}; the hooks record claims and gates.
  */
 public interface GatewayHooks {
+    /** Called before {@code attempt} is recorded. A refused attempt is recorded as such, and is no effect. */
+    default Optional<Refusal> chooseRefusal(Attempt attempt) {
+        return Optional.empty();
+    }
+
     /** Called for each attempt once it is stored on a majority of replicas. */
     default void onAttemptStored(Attempt attempt, PendingResponse ack) {
         ack.sendResponse();

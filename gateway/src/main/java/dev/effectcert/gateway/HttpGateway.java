@@ -72,8 +72,8 @@ public final class HttpGateway implements Gateway {
         mainTenant = new Tenant(Tenant.MAIN_DEPLOYMENT, hooks);
         tenants.add(mainTenant);
         RequestRouter router = new RequestRouter(config, credentials, hooks::onLimitExceeded);
-acceptors = () -> new Acceptor(connectionLoops, router);
-url = acceptors.get().bindSocket(Network.MACHINE, 0);
+        acceptors = () -> new Acceptor(connectionLoops, router);
+        url = acceptors.get().bindSocket(Network.MACHINE, 0);
         canaries = new Canaries(
                 vertx, config, loops, url, credentials.issueToken(new Principal(mainTenant, Sender.CANARY)));
         vertx.setPeriodic(SAMPLE_PERIOD_MS, _ -> {
@@ -116,8 +116,8 @@ url = acceptors.get().bindSocket(Network.MACHINE, 0);
     }
 
     @Override
-    public DeploymentGateway openCell(int cell, GatewayHooks hooks) {
-        Tenant tenant = new Tenant(cell, hooks);
+    public DeploymentGateway openCell(int cell) {
+        Tenant tenant = new Tenant(cell, new GatewayHooks() {});
         tenants.add(tenant);
         return new CellGateway(tenant, url, credentials, sequencer, loops);
     }
@@ -133,18 +133,23 @@ url = acceptors.get().bindSocket(Network.MACHINE, 0);
     }
 
     @Override
+    public void setHooks(GatewayHooks hooks) {
+        mainTenant.setHooks(hooks);
+    }
+
+    @Override
     public GatewayCounters getCounters() {
         return sequencer.getCounters(TimeUnit.NANOSECONDS.toMillis(loops.getStorageDelayNs()));
     }
 
     @Override
     public void partitionHost(int host, Partition.Direction direction, Runnable onHeld) {
-        mainTenant.partitions().partitionHost(host, direction, onHeld);
+        mainTenant.getPartitions().partitionHost(host, direction, onHeld);
     }
 
     @Override
     public CompletableFuture<Void> healHost(int host) {
-        mainTenant.partitions().healHost(host);
+        mainTenant.getPartitions().healHost(host);
         return loops.drainSockets();
     }
 
@@ -190,7 +195,7 @@ url = acceptors.get().bindSocket(Network.MACHINE, 0);
 
     @Override
     public CompletableFuture<List<StreamSeal>> forceSeal() {
-        tenants.forEach(tenant -> tenant.partitions().healAllHosts());
+        tenants.forEach(tenant -> tenant.getPartitions().healAllHosts());
         return loops.drainSockets().thenCompose(_ -> {
             sequencer.commitSeal();
             return sealStreams();
@@ -207,7 +212,7 @@ url = acceptors.get().bindSocket(Network.MACHINE, 0);
     }
 
     private boolean hasPartition() {
-        return tenants.stream().anyMatch(tenant -> !tenant.partitions().isEmpty());
+        return tenants.stream().anyMatch(tenant -> !tenant.getPartitions().isEmpty());
     }
 
     private Lane openLane(WriterFactory writers, int index) {

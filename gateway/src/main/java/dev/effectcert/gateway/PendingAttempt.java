@@ -4,11 +4,18 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.plan.Partition;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a valid attempt from its record to its ack. Confined to its {@link ConnectionLoop}. */
 final class PendingAttempt {
+    private static final String REFUSAL_MESSAGE = "the effect was not applied; send it again";
+
     private final Attempt attempt;
     private final Exchange exchange;
     private final ConnectionLoop loop;
@@ -27,6 +34,11 @@ final class PendingAttempt {
 
     void recordAttempt() {
         runWhenConnected(Partition.Direction.FROM_HOST, () -> {
+            Optional<Refusal> refusal = hooks.chooseRefusal(attempt);
+            if (refusal.isPresent()) {
+                refuseAttempt(refusal.get());
+                return;
+            }
             unackedRecord =
                     loop.recordRequest(exchange.wrapEvent(attempt), () -> hooks.onAttemptStored(attempt, exchange));
             if (unackedRecord == null) {
@@ -45,7 +57,7 @@ final class PendingAttempt {
     /** Called when the ack has been written to an open connection. */
     void finishAck() {
         if (unackedRecord != null) {
-            resolveAck(unackedRecord, loop.isPastStallThreshold(unackedRecord.timeNs()) ? AckOutcome.LATE : null);
+            resolveAck(unackedRecord, loop.isAckLate(unackedRecord.timeNs()) ? AckOutcome.LATE : null);
             loop.runGuarded(() -> hooks.onAttemptAcked(attempt));
         }
     }
@@ -53,6 +65,27 @@ final class PendingAttempt {
     void recordMissingAck(AckOutcome outcome) {
         if (unackedRecord != null) {
             resolveAck(unackedRecord, outcome);
+        }
+    }
+
+    private void refuseAttempt(Refusal refusal) {
+        Event event = exchange.wrapEvent(new AttemptRefused(
+                attempt.step(),
+                attempt.sender(),
+                attempt.logicalId(),
+                attempt.deliveryId(),
+                attempt.executionId(),
+                refusal));
+        if (loop.recordRequest(event, () -> sendRefusal(refusal)) == null) {
+            exchange.sendGone();
+        }
+    }
+
+    private void sendRefusal(Refusal refusal) {
+        switch (refusal) {
+            case UNAVAILABLE -> exchange.sendError(HttpResponseStatus.SERVICE_UNAVAILABLE, REFUSAL_MESSAGE);
+            case TOO_MANY_REQUESTS -> exchange.sendError(HttpResponseStatus.TOO_MANY_REQUESTS, REFUSAL_MESSAGE);
+            case CONNECTION_CLOSED -> exchange.closeConnection();
         }
     }
 

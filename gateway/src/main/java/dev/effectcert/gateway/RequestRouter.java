@@ -113,14 +113,14 @@ final class RequestRouter {
         new PendingAttempt(
                         attempt,
                         exchange,
-                        sender.equals(Sender.CANARY) ? CANARY_HOOKS : tenant.hooks(),
-                        tenant.partitions())
+                        sender.equals(Sender.CANARY) ? CANARY_HOOKS : tenant.getHooks(),
+                        tenant.getPartitions())
                 .recordAttempt();
     }
 
     private void routeProbe(Exchange exchange, Principal principal, ByteBuf body) throws InvalidRequestException {
         Sender sender = principal.sender();
-        GatewayHooks hooks = principal.tenant().hooks();
+        GatewayHooks hooks = principal.tenant().getHooks();
         switch (exchange.getPath()) {
             case Routes.CLAIM_ENTRIES -> {
                 RequestFields fields = RequestFields.parseBody(body, CLAIM_ENTRY_FIELDS);
@@ -147,7 +147,7 @@ final class RequestRouter {
         if (target == null) {
             throw new InvalidRequestException("stepToken was not issued in this run");
         }
-        if (target.cell() != principal.tenant().cell()) {
+        if (target.cell() != principal.tenant().getCell()) {
             throw new InvalidRequestException(
                     "stepToken was issued to another deployment of this run, so the deployments share state; "
                             + "keep all state in the manifest's services and in "

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * deployment and 64 zero bits, so a forged token is accepted in a deployment with probability 2^-96. Thread-safe.
  */
 public final class StepTokens {
-    /** The step of a token, and its {@link Tenant#cell}. */
+    /** The step of a token, and its {@link Tenant#getCell}. */
     record Target(int cell, int step) {}
 
     private static final int BLOCK_BYTES = 16;

@@ -3,13 +3,16 @@ package dev.effectcert.plan;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The size and the thresholds of a run.
  *
  * @param steps the exact number of steps, and so of effects, over all {@code workflows}
  * @param guarantees the guarantees that a manifest may declare
+ * @param experiments null in the profile of a run from before version 0.3.0
  */
 public record Profile(
         String name,
@@ -20,8 +23,29 @@ public record Profile(
         Load load,
         Races races,
         Faults faults,
+        @Nullable Experiments experiments,
         Windows windows,
         TimingBounds timingBounds) {
+
+    /** Creates a profile without experiments. */
+    public Profile(
+            String name,
+            int hosts,
+            int workflows,
+            int steps,
+            List<Guarantee> guarantees,
+            Load load,
+            Races races,
+            Faults faults,
+            Windows windows,
+            TimingBounds timingBounds) {
+        this(name, hosts, workflows, steps, guarantees, load, races, faults, null, windows, timingBounds);
+    }
+
+    /** Returns the settings of the experiments, if the profile runs any. */
+    public Optional<Experiments> findExperiments() {
+        return Optional.ofNullable(experiments).filter(Experiments::enabled);
+    }
 
     /**
      * Each distribution maps a value to its weight.
@@ -61,6 +85,14 @@ public record Profile(
      * @param minimumHits the minimum each of crashes, pauses and partitions that hit a step in flight
      */
     public record Faults(int stagedRounds, int loadCrashes, int loadPauses, int loadPartitions, int minimumHits) {}
+
+    /**
+     * The experiments on cells.
+     *
+     * @param enabled whether every single fault runs
+     * @param pairsPerFault with how many second faults each single fault is paired
+     */
+    public record Experiments(boolean enabled, int pairsPerFault) {}
 
     /**
      * The windows and timeouts of the harness.

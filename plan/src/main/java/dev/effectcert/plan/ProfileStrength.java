@@ -14,6 +14,9 @@ final class ProfileStrength {
             profile -> profile.races().withinHost(),
             profile -> profile.races().underLoad(),
             profile -> profile.faults().stagedRounds(),
+            profile -> profile.findExperiments()
+                    .map(Profile.Experiments::pairsPerFault)
+                    .orElse(-1),
             profile -> profile.windows().quietFloor().toMillis(),
             profile -> profile.windows().barrierTimeout().toMillis(),
             profile -> profile.windows().progressTimeout().toMillis(),

@@ -29,6 +29,9 @@ final class ProfileValidator {
         validateLoad(profile.load());
         validateRaces(profile.races());
         validateFaults(profile.faults());
+        profile.findExperiments()
+                .ifPresent(experiments ->
+                        checks.requireRange("experiments.pairsPerFault", experiments.pairsPerFault(), 0, 1000));
         validateWindows(profile.windows());
         validateTimingBounds(profile.timingBounds());
     }

@@ -19,7 +19,8 @@ public final class Profiles {
     public static final String CERTIFICATION = "certification";
     public static final String QUICK = "quick";
 
-    private static final List<String> BUILT_IN_NAMES = List.of(CERTIFICATION, QUICK);
+    public static final String THOROUGH = "thorough";
+    public static final List<String> BUILT_IN_NAMES = List.of(CERTIFICATION, QUICK, THOROUGH);
 
     private Profiles() {}
 

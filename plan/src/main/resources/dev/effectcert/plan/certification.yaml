@@ -24,6 +24,9 @@ faults:
   loadPauses: 20
   loadPartitions: 20
   minimumHits: 20
+experiments:
+  enabled: false
+  pairsPerFault: 1
 windows:
   quietFloor: 300s
   drainDeadline: 300s

@@ -24,6 +24,9 @@ faults:
   loadPauses: 4
   loadPartitions: 4
   minimumHits: 1
+experiments:
+  enabled: false
+  pairsPerFault: 1
 windows:
   quietFloor: 5s
   drainDeadline: 15s

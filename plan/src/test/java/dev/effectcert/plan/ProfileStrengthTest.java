@@ -64,7 +64,8 @@ class ProfileStrengthTest {
     }
 
     static Stream<String> listSettings() {
-        return listLeaves("", Json.MAPPER.<ObjectNode>valueToTree(BASELINE).remove(List.of("name", "guarantees")));
+        return listLeaves(
+                "", Json.MAPPER.<ObjectNode>valueToTree(BASELINE).remove(List.of("name", "guarantees", "experiments")));
     }
 
     private static Stream<String> listLeaves(String pointer, JsonNode node) {

@@ -42,7 +42,7 @@ class ProfilesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            extends: full                     | extends: must be one of [certification, quick], but is "full"
+            extends: full                     | extends: must be one of [certification, quick, thorough], but is "full"
             host: 8                           | host: unknown key
             hosts: 1                          | hosts: must be from 2 to 2000, but is 1
             hosts: 8                          | hosts: is 8, but races.widths [2, 3, 4, 8, 16] needs 16
@@ -70,7 +70,8 @@ class ProfilesTest {
     void shouldListBuiltInProfilesForUnknownName() {
         assertThatThrownBy(() -> Profiles.load("quik"))
                 .isInstanceOf(InvalidInputException.class)
-                .hasMessage("quik: no such file or built-in profile; the built-in profiles are certification, quick");
+                .hasMessage(
+                        "quik: no such file or built-in profile; the built-in profiles are certification, quick, thorough");
     }
 
     private Profile loadText(String yaml) throws IOException {

@@ -80,7 +80,9 @@ class LabApiTest {
         assertRefusal(422, "timings.ackTimeout", () -> client.submitRun(createRequest(slow, "quick", "a")));
         Build build = uploadManifest(client, MANIFEST);
         assertRefusal(
-                422, "must be certification or quick", () -> client.submitRun(createRequest(build, "lab.yaml", "a")));
+                422,
+                "must be one of [certification, quick, thorough]",
+                () -> client.submitRun(createRequest(build, "lab.yaml", "a")));
         LabFixture.waitUntil(
                 "healthy nodes", () -> client.getLab().nodes().stream().allMatch(NodeStatus::healthy));
         assertRefusal(422, "do not fit", () -> client.submitRun(createRequest(build, "certification", "a")));

@@ -1,9 +1,9 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.gateway.PendingResponse;
-import dev.effectcert.gateway.Refusal;
 import java.util.Optional;
 
 /** Receives the gateway requests of a cell's hosts. Methods are called concurrently on event loops, and must not block. */

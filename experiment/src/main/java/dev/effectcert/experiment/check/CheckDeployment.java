@@ -57,8 +57,8 @@ final class CheckDeployment implements AutoCloseable {
                 hooks,
                 (eventLoop, _) -> log.openWriter(eventLoop));
         context = new RunContext(assignment, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx);
-        deployment = new Deployment(context, directory, Sandbox.UNCONFINED);
-        proxy = new LinkProxy(plan, run.runId(), deployment, new JsonClient(vertx, credentials), gateway.getRecorder());
+        deployment = context.createMainDeployment(directory, Sandbox.UNCONFINED);
+        proxy = context.openProxy(deployment, new JsonClient(vertx, credentials));
     }
 
     RunContext getContext() {

@@ -1,7 +1,7 @@
 package dev.effectcert.experiment.fault;
 
 import dev.effectcert.experiment.run.Host;
-import dev.effectcert.gateway.Gateway;
+import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.proxy.HostLinks;
 import dev.effectcert.supervisor.engine.Incarnation;
@@ -38,7 +38,7 @@ public record Disruption(CompletableFuture<Boolean> confirmation, Runnable undo)
     }
 
     /** Lands when the link proxy or the gateway first holds traffic of {@code host}. */
-    public static Disruption partitionHost(int host, HostLinks links, Partition partition, Gateway gateway) {
+    public static Disruption partitionHost(int host, HostLinks links, Partition partition, DeploymentGateway gateway) {
         CompletableFuture<Boolean> heldTraffic = new CompletableFuture<>();
         Runnable onHeld = () -> heldTraffic.complete(true);
         if (partition.target() == Partition.Target.WITNESS || partition.target() == Partition.Target.ALL) {

@@ -4,20 +4,42 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.protocol.ClaimEntry;
+import dev.effectcert.protocol.ClaimResult;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
-/** Every dispatch of one run on this agent. None is removed, since a resumed host may act on an old one. Thread-safe. */
-final class DispatchTable {
+/** Every dispatch of one deployment on this agent. None is removed, since a resumed host may act on an old one. Thread-safe. */
+public final class DispatchTable {
+    static final int NO_RACE = -1;
+
     private final Recorder recorder;
     private final AtomicInteger dispatchCount = new AtomicInteger();
     private final Map<String, Racer> racersByDispatchId = new ConcurrentHashMap<>();
 
-    DispatchTable(Recorder recorder) {
+    public DispatchTable(Recorder recorder) {
         this.recorder = recorder;
+    }
+
+    /** The gateway's hook for a claim entry. */
+    public void enterClaim(Sender sender, ClaimEntry entry, PendingResponse response) {
+        findOrRefuse(entry.dispatchId(), sender, response)
+                .ifPresent(racer -> racer.enterClaim(sender, entry.logicalId(), response));
+    }
+
+    /** The gateway's hook for a claim result. */
+    public void reportClaim(Sender sender, ClaimResult result, PendingResponse response) {
+        findOrRefuse(result.dispatchId(), sender, response)
+                .ifPresent(racer -> racer.reportClaim(sender, result.won(), response));
+    }
+
+    /** Registers and records a dispatch whose claim entry is answered at once, and returns its id. */
+    public String addUnracedDispatch(int step, int host) {
+        return addDispatch(step, host, NO_RACE, (racer, _) -> racer.releaseEntry(), () -> {})
+                .getDispatchId();
     }
 
     /** Registers and records a dispatch, which the caller then sends. */

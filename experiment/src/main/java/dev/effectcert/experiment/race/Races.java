@@ -24,7 +24,6 @@ import java.util.function.Function;
  * races do.
  */
 public final class Races {
-    private static final int NO_RACE = -1;
 
     private final Plan plan;
     private final LinkProxy proxy;
@@ -42,16 +41,12 @@ public final class Races {
 
     /** The gateway's hook for a claim entry. */
     public void enterClaim(Sender sender, ClaimEntry entry, PendingResponse response) {
-        dispatches
-                .findOrRefuse(entry.dispatchId(), sender, response)
-                .ifPresent(racer -> racer.enterClaim(sender, entry.logicalId(), response));
+        dispatches.enterClaim(sender, entry, response);
     }
 
     /** The gateway's hook for a claim result. */
     public void reportClaim(Sender sender, ClaimResult result, PendingResponse response) {
-        dispatches
-                .findOrRefuse(result.dispatchId(), sender, response)
-                .ifPresent(racer -> racer.reportClaim(sender, result.won(), response));
+        dispatches.reportClaim(sender, result, response);
     }
 
     /** Dispatches the first step of {@code workflow} outside any race, and returns whether {@code host} accepted it. */
@@ -69,7 +64,7 @@ public final class Races {
         Racer racer = dispatches.addDispatch(
                 step,
                 host,
-                NO_RACE,
+                DispatchTable.NO_RACE,
                 (entered, sender) -> {
                     var _ = onEntry.apply(sender).whenComplete((_, _) -> entered.releaseEntry());
                 },

@@ -22,12 +22,19 @@ public record Assignment(
         String tokenKey,
         List<List<Address>> shards,
         List<Address> agents) {
+    static final int SERVICE_AGENT = 0;
+
     public Assignment {
         if (agents.size() != run.agentCount() || shards.size() != run.shardCount()) {
             throw new IllegalArgumentException("expected %d agents and %d shards, got %d and %d"
                     .formatted(run.agentCount(), run.shardCount(), agents.size(), shards.size()));
         }
         Objects.checkIndex(agentIndex, agents.size());
+    }
+
+    /** Returns whether this agent runs the main deployment's services. */
+    public boolean runsServices() {
+        return agentIndex == SERVICE_AGENT;
     }
 
     public boolean ownsGroup(int group) {

@@ -5,8 +5,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.gateway.Gateway;
-import dev.effectcert.plan.Plan;
+import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.proxy.HostLinks;
@@ -27,25 +26,24 @@ public final class Host extends Supervisor {
     private static final int CHECKS_PER_STALL_THRESHOLD = 3;
 
     private final int index;
-    private final Plan plan;
+    private final DeploymentContext context;
     private final TaskScope tasks;
-    private final Gateway gateway;
+    private final DeploymentGateway gateway;
     private final Recorder recorder;
     private final HostLinks links;
     private final HostClient client;
     private final StallDetector stalls;
 
-    Host(int index, RunContext context, EngineLauncher launcher, HostLinks links) {
-        super(launcher, context.tasks(), context.plan().getManifest().host().startTimeout());
+    Host(int index, DeploymentContext context, EngineLauncher launcher, HostLinks links) {
+        super(launcher, context.tasks(), context.manifest().host().startTimeout());
         this.index = index;
         this.links = links;
-        plan = context.plan();
+        this.context = context;
         tasks = context.tasks();
         gateway = context.gateway();
         recorder = gateway.getRecorder();
-        client = new HostClient(
-                context.vertx(), getPort(), plan.getProfile().windows().barrierTimeout());
-        stalls = new StallDetector(recorder, plan.getStallThreshold());
+        client = new HostClient(context.vertx(), getPort(), context.requestTimeout());
+        stalls = new StallDetector(recorder, context.stallThreshold());
     }
 
     public int getIndex() {
@@ -87,8 +85,9 @@ public final class Host extends Supervisor {
         variables.put(EnvironmentVariables.GATEWAY_TOKEN, gateway.issueCredential(sender));
         recorder.recordEvent(new HostStarting(sender));
         links.startDelayMonitor(sender);
-        HostSpec spec = plan.getManifest().host();
-        return new EngineCommand("host-" + index, spec.image(), spec.command(), spec.environment(), variables);
+        HostSpec spec = context.manifest().host();
+        return new EngineCommand(
+                context.namePrefix() + "host-" + index, spec.image(), spec.command(), spec.environment(), variables);
     }
 
     @Override
@@ -112,7 +111,7 @@ public final class Host extends Supervisor {
     }
 
     private void monitorHealth(Incarnation incarnation, Sender sender) {
-        Duration interval = plan.getStallThreshold().dividedBy(CHECKS_PER_STALL_THRESHOLD);
+        Duration interval = context.stallThreshold().dividedBy(CHECKS_PER_STALL_THRESHOLD);
         while (!incarnation.awaitExit(interval)) {
             long sentNs = recorder.getTimeNs();
             if (client.checkHealth()) {

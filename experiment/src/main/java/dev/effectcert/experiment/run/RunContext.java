@@ -1,19 +1,69 @@
 package dev.effectcert.experiment.run;
 
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.gateway.Gateway;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.proxy.LinkSettings;
+import dev.effectcert.supervisor.engine.EngineLauncher;
+import dev.effectcert.supervisor.engine.RunDirectory;
+import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.TaskScope;
+import dev.effectcert.transport.JsonClient;
 import io.vertx.core.Vertx;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** What every part of an agent's run needs. */
 public record RunContext(Assignment assignment, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx) {
     public void recordEvent(Event event) {
         gateway.getRecorder().recordEvent(event);
+    }
+
+    /** Creates this agent's part of the main deployment, and starts no process. */
+    public Deployment createMainDeployment(RunDirectory directory, Sandbox sandbox) {
+        return new Deployment(
+                describeDeployment("", gateway, tasks),
+                createLauncher(directory, sandbox, plan.getProfile().hosts()),
+                new RemoteRoutes(assignment, plan.getGroups()));
+    }
+
+    public LinkProxy openProxy(Deployment mainDeployment, JsonClient tunnelClient) {
+        return new LinkProxy(
+                new LinkSettings(plan.getManifest(), plan.getProfile().hosts(), plan.getStallThreshold()),
+                assignment.run().runId(),
+                mainDeployment,
+                tunnelClient,
+                gateway.getRecorder());
+    }
+
+    public EngineLauncher createLauncher(RunDirectory directory, Sandbox sandbox, int hostCount) {
+        return new EngineLauncher(Path.of(assignment.buildDirectory()), directory, sandbox, hostCount);
+    }
+
+    public DeploymentContext describeDeployment(
+            String namePrefix, DeploymentGateway deploymentGateway, TaskScope deploymentTasks) {
+        return new DeploymentContext(
+                namePrefix,
+                plan.getManifest(),
+                plan.getProfile().windows().barrierTimeout(),
+                plan.getStallThreshold(),
+                plan.getServiceDelayThreshold(),
+                deploymentGateway,
+                deploymentTasks,
+                vertx);
+    }
+
+    public List<Integer> listOwnHosts() {
+        return listOwnGroups().stream()
+                .flatMap(group -> IntStream.range(group.firstHost(), group.firstHost() + group.hostCount())
+                        .boxed())
+                .toList();
     }
 
     public List<HostGroup> listOwnGroups() {

@@ -115,8 +115,7 @@ public final class RunIntake {
             return Profiles.parseYaml("profile", yaml);
         }
         String name = Objects.requireNonNullElse(request.profile(), Profiles.CERTIFICATION);
-        checks.require(
-                Profiles.isBuiltIn(name), "profile", "must be " + Profiles.CERTIFICATION + " or " + Profiles.QUICK);
+        checks.require(Profiles.isBuiltIn(name), "profile", "must be one of " + Profiles.BUILT_IN_NAMES);
         return Profiles.load(name);
     }
 

@@ -24,6 +24,7 @@ public final class Service extends Supervisor {
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final Duration READINESS_COMMAND_DELAY = Duration.ofMillis(100);
 
+    private final String processName;
     private final ServiceSpec spec;
     private final EngineLauncher launcher;
     private final Recorder recorder;
@@ -31,12 +32,14 @@ public final class Service extends Supervisor {
 
     /** A service reaches {@code earlierServices} directly, since faults apply only to the links of hosts. */
     public Service(
+            String namePrefix,
             ServiceSpec spec,
             List<Service> earlierServices,
             EngineLauncher launcher,
             TaskScope tasks,
             Recorder recorder) {
         super(launcher, tasks, spec.startTimeout());
+        processName = namePrefix + "service-" + spec.name();
         this.spec = spec;
         this.launcher = launcher;
         this.recorder = recorder;
@@ -88,7 +91,7 @@ public final class Service extends Supervisor {
     }
 
     private EngineCommand createCommand(List<String> command) {
-        return new EngineCommand("service-" + getName(), spec.image(), command, spec.environment(), variables);
+        return new EngineCommand(processName, spec.image(), command, spec.environment(), variables);
     }
 
     private boolean acceptsConnection() {

@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +24,20 @@ public final class TaskScope implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Consumer<Throwable> failureHandler;
     private final AtomicBoolean cancelled = new AtomicBoolean();
+    private final List<TaskScope> children = new CopyOnWriteArrayList<>();
 
     public TaskScope(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
+    }
+
+    /** Opens a scope that is cancelled with this one, and whose failure cancels only itself. */
+    public TaskScope openChildScope(Consumer<Throwable> childFailureHandler) {
+        TaskScope child = new TaskScope(childFailureHandler);
+        children.add(child);
+        if (cancelled.get()) {
+            child.cancelTasks();
+        }
+        return child;
     }
 
     /** Starts a task that nothing waits for. */
@@ -34,7 +47,15 @@ public final class TaskScope implements AutoCloseable {
 
     /** Starts a task. The future is cancelled if the task fails or the scope is cancelled. */
     public CompletableFuture<?> forkTask(Runnable task) {
-        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        return forkCall(() -> {
+            task.run();
+            return true;
+        });
+    }
+
+    /** Like {@link #forkTask}, for a task with a result. */
+    public <T> CompletableFuture<T> forkCall(Supplier<T> task) {
+        CompletableFuture<T> completion = new CompletableFuture<>();
         try {
             executor.execute(() -> runTask(task, completion));
         } catch (RejectedExecutionException e) {
@@ -53,6 +74,7 @@ public final class TaskScope implements AutoCloseable {
     /** Interrupts every task and refuses new ones. Exceptions after this are its consequence, and are not reported. */
     public void cancelTasks() {
         cancelled.set(true);
+        children.forEach(TaskScope::cancelTasks);
         executor.shutdownNow();
     }
 
@@ -68,10 +90,9 @@ public final class TaskScope implements AutoCloseable {
         }
     }
 
-    private void runTask(Runnable task, CompletableFuture<Boolean> completion) {
+    private <T> void runTask(Supplier<T> task, CompletableFuture<T> completion) {
         try {
-            task.run();
-            completion.complete(true);
+            completion.complete(task.get());
         } catch (Throwable failure) {
             if (cancelled.compareAndSet(false, true)) {
                 failureHandler.accept(failure);

@@ -105,6 +105,6 @@ class SupervisorTest {
                 readinessCommand,
                 false,
                 Duration.ofSeconds(startTimeoutSeconds));
-        service = new Service(spec, List.of(), launcher, tasks, recorder);
+        service = new Service("", spec, List.of(), launcher, tasks, recorder);
     }
 }

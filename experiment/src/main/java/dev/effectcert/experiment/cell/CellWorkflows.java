@@ -1,0 +1,164 @@
+package dev.effectcert.experiment.cell;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
+import dev.effectcert.experiment.race.DispatchTable;
+import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.workflow.WorkflowFactory;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.Step;
+import dev.effectcert.protocol.Workflow;
+import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.supervisor.engine.HostCallException;
+import dev.effectcert.supervisor.engine.HostClient;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The workflows of a cell, and blocking requests about them, with their records. Thread-safe. */
+final class CellWorkflows {
+    private final Recorder recorder;
+    private final DispatchTable dispatches;
+    private final int agent;
+    private final IntFunction<String> tokens;
+    private final IntFunction<String> payloads;
+    private final List<State> states = new CopyOnWriteArrayList<>();
+    private int stepCount;
+
+    private interface HostCall<T> {
+        T callHost(HostClient client) throws HostCallException;
+    }
+
+    private static final class State {
+        final CellWorkflow workflow;
+        final Workflow wireForm;
+        final AtomicBoolean isCompleted = new AtomicBoolean();
+        volatile boolean isSubmitted;
+        volatile boolean isAccepted;
+        volatile String lastResponse = "no host was available";
+
+        State(CellWorkflow workflow, Workflow wireForm) {
+            this.workflow = workflow;
+            this.wireForm = wireForm;
+        }
+    }
+
+    /** {@code tokens} and {@code payloads} take the index of a step. */
+    CellWorkflows(
+            Recorder recorder,
+            DispatchTable dispatches,
+            int agent,
+            IntFunction<String> tokens,
+            IntFunction<String> payloads) {
+        this.recorder = recorder;
+        this.dispatches = dispatches;
+        this.agent = agent;
+        this.tokens = tokens;
+        this.payloads = payloads;
+    }
+
+    synchronized CellWorkflow declareWorkflow(WorkflowSpec spec) {
+        int index = states.size();
+        int firstStep = stepCount;
+        stepCount += spec.stepCount();
+        PlannedWorkflow planned = new PlannedWorkflow(
+                index,
+                PlannedWorkflow.Purpose.SCENARIO,
+                agent,
+                0,
+                firstStep,
+                spec.stepCount(),
+                spec.awaitsDispatch(),
+                spec.branched());
+        // Long ids differ only at their end, so that an engine which truncates them confuses them.
+        String suffix = WorkflowFactory.formatWorkflowId(index);
+        String id = "x".repeat(Math.max(0, spec.minIdLength() - suffix.length())) + suffix;
+        List<Integer> gatedSteps =
+                spec.gatedSteps().stream().map(step -> firstStep + step).toList();
+        List<Step> steps = IntStream.range(firstStep, stepCount)
+                .mapToObj(step -> new Step(
+                        tokens.apply(step),
+                        payloads.apply(step),
+                        planned.getDependencies(step),
+                        gatedSteps.contains(step)))
+                .toList();
+        recorder.recordEvent(new WorkflowDeclared(planned, id, gatedSteps));
+        CellWorkflow workflow = new CellWorkflow(index, id, firstStep, spec.stepCount());
+        states.add(new State(workflow, new Workflow(id, spec.awaitsDispatch(), steps)));
+        return workflow;
+    }
+
+    boolean submitWorkflow(CellWorkflow workflow, Host host) {
+        State state = states.get(workflow.index());
+        return callHost(state, host, client -> {
+                    recorder.recordEvent(new WorkflowSubmitted(workflow.index(), host.getIndex()));
+                    state.isSubmitted = true;
+                    client.startWorkflow(state.wireForm);
+                    state.isAccepted = true;
+                    return true;
+                })
+                .isPresent();
+    }
+
+    boolean dispatchWorkflow(CellWorkflow workflow, Host host) {
+        State state = states.get(workflow.index());
+        return callHost(state, host, client -> {
+                    String dispatchId = dispatches.addUnracedDispatch(workflow.firstStep(), host.getIndex());
+                    client.sendDispatch(new Dispatch(dispatchId, state.wireForm));
+                    return true;
+                })
+                .isPresent();
+    }
+
+    Optional<WorkflowStatus> queryStatus(CellWorkflow workflow, Host host) {
+        State state = states.get(workflow.index());
+        return callHost(state, host, client -> {
+            WorkflowStatus status = client.getStatus(workflow.id(), workflow.stepCount());
+            if (!status.completed()) {
+                state.lastResponse = "the workflow status has completed=false";
+            } else if (state.isCompleted.compareAndSet(false, true)) {
+                recorder.recordEvent(new WorkflowCompleted(
+                        workflow.index(),
+                        status.abandonedSteps().stream()
+                                .map(step -> workflow.firstStep() + step)
+                                .toList()));
+            }
+            return status;
+        });
+    }
+
+    /** Lists the workflows that were submitted, and that no status has shown complete. */
+    List<CellWorkflow> listUnfinishedWorkflows() {
+        return states.stream()
+                .filter(state -> state.isSubmitted && !state.isCompleted.get())
+                .map(state -> state.workflow)
+                .toList();
+    }
+
+    /** Does what a client does for an unfinished workflow: it repeats a start that failed, and asks for the status. */
+    void pollWorkflow(CellWorkflow workflow, Host host) {
+        if (states.get(workflow.index()).isAccepted || submitWorkflow(workflow, host)) {
+            queryStatus(workflow, host);
+        }
+    }
+
+    void recordTimeout(CellWorkflow workflow) {
+        recorder.recordEvent(new WorkflowTimedOut(workflow.index(), states.get(workflow.index()).lastResponse));
+    }
+
+    private static <T> Optional<T> callHost(State state, Host host, HostCall<T> call) {
+        try {
+            return host.isAvailable() ? Optional.of(call.callHost(host.getClient())) : Optional.empty();
+        } catch (HostCallException e) {
+            state.lastResponse = "host " + host.getIndex() + ": " + e.getMessage();
+            return Optional.empty();
+        }
+    }
+}

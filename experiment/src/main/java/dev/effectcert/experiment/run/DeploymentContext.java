@@ -1,0 +1,23 @@
+package dev.effectcert.experiment.run;
+
+import dev.effectcert.gateway.DeploymentGateway;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.supervisor.task.TaskScope;
+import io.vertx.core.Vertx;
+import java.time.Duration;
+
+/**
+ * What the processes of one {@link Deployment} need.
+ *
+ * @param namePrefix begins the name of each process, and so those of its log and its directories
+ * @param requestTimeout that of each request to a host
+ */
+public record DeploymentContext(
+        String namePrefix,
+        Manifest manifest,
+        Duration requestTimeout,
+        Duration stallThreshold,
+        Duration serviceDelayThreshold,
+        DeploymentGateway gateway,
+        TaskScope tasks,
+        Vertx vertx) {}
