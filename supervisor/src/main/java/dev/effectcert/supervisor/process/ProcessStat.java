@@ -14,9 +14,18 @@ import java.util.stream.Stream;
  * The fields of one /proc/PID/stat file.
  *
  * @param startTime clock ticks since boot, which tell a process from a later one with the same {@code pid}
- * @param caughtSignals a bit for each signal that has a handler, from signal 1
+ * @param blockedSignals a bit for each signal that the thread blocks, from signal 1
+ * @param caughtSignals likewise, for each signal that has a handler
  */
-record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionId, long startTime, long caughtSignals) {
+record ProcessStat(
+        int pid,
+        char state,
+        int parentPid,
+        int groupId,
+        int sessionId,
+        long startTime,
+        long blockedSignals,
+        long caughtSignals) {
     static final String EXITED_STATES = "ZX";
     static final String STOPPED_OR_EXITED_STATES = "Tt" + EXITED_STATES;
 
@@ -33,6 +42,13 @@ record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionI
         List<ProcessStat> threads = readEntries(new File("/proc/" + pid + "/task"));
         boolean pidReused = threads.stream().anyMatch(thread -> thread.pid == pid && thread.startTime != startTime);
         return pidReused || threads.stream().allMatch(thread -> states.indexOf(thread.state) >= 0);
+    }
+
+    /** Returns whether the process has a handler for {@code signal}, or takes it with sigwait or a signalfd. */
+    boolean handlesSignal(Signal signal) {
+        return signal.isInMask(caughtSignals)
+                || readEntries(new File("/proc/" + pid + "/task")).stream()
+                        .allMatch(thread -> thread.defersSignal(signal));
     }
 
     boolean hasExited() {
@@ -54,6 +70,15 @@ record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionI
         return readFile(Path.of("/proc/" + pid + "/environ")).orElse("").contains(text);
     }
 
+    /** The kernel unblocks a signal while a thread waits for it, so the mask is read on both sides of the wait channel. */
+    private boolean defersSignal(Signal signal) {
+        return signal.isInMask(blockedSignals)
+                || readFile(Path.of("/proc/" + pid + "/wchan")).orElse("").contains("sigtimedwait")
+                || findProcess(pid)
+                        .filter(thread -> signal.isInMask(thread.blockedSignals))
+                        .isPresent();
+    }
+
     private static List<ProcessStat> readEntries(File directory) {
         return Stream.ofNullable(directory.list())
                 .flatMap(Arrays::stream)
@@ -73,6 +98,7 @@ record ProcessStat(int pid, char state, int parentPid, int groupId, int sessionI
                 Integer.parseInt(fields[2]),
                 Integer.parseInt(fields[3]),
                 Long.parseLong(fields[19]),
+                Long.parseUnsignedLong(fields[29]),
                 Long.parseUnsignedLong(fields[31]));
     }
 

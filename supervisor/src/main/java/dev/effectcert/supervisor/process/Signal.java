@@ -23,8 +23,8 @@ enum Signal {
         this.number = number;
     }
 
-    boolean isCaughtBy(ProcessStat process) {
-        return (process.caughtSignals() & 1L << (number - 1)) != 0;
+    boolean isInMask(long mask) {
+        return (mask & 1L << (number - 1)) != 0;
     }
 
     void sendToProcess(int pid) {

@@ -61,7 +61,7 @@ final class Termination {
         // A draining process may have removed its handler, so that a second signal ends it.
         List<ProcessStat> handlers = members.stream()
                 .filter(member -> isSignalled(member)
-                        || (Signal.TERM.isCaughtBy(member) && !SHELLS.contains(member.readProgramName())))
+                        || (member.handlesSignal(Signal.TERM) && !SHELLS.contains(member.readProgramName())))
                 .toList();
         return handlers.stream()
                 .filter(handler -> !hasAncestorIn(handler, handlers, membersByPid))

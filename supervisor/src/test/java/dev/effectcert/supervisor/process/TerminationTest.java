@@ -74,6 +74,32 @@ class TerminationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "signal.sigwait(signals)",
+                "thread = threading.Thread(target=signal.sigwait, args=[signals]); thread.start(); thread.join()",
+                "while not signal.sigpending(): time.sleep(0.01)"
+            })
+    void shouldSignalAParentThatWaitsForTheSignalWithoutAHandler(String waitStatement) throws IOException {
+        Files.writeString(directory.resolve("parent.py"), """
+                import signal, subprocess, threading, time
+                signals: set[int] = {signal.SIGTERM}
+                signal.pthread_sigmask(signal.SIG_BLOCK, signals)
+                worker = subprocess.Popen(
+                    ["sh", "-c", "sleep 0.2; exec perl engine.pl"],
+                    preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, signals))
+                %s
+                open("finish", "w").close()
+                worker.wait()
+                """.formatted(waitStatement));
+        try (ProcessGroup group = startWrapper("exec python3 parent.py")) {
+            group.terminate();
+
+            awaitOutput("ready\ndrained\n");
+        }
+    }
+
     @Test
     void shouldPauseAndKillAnEngineThatOutlivesTheLeader() throws IOException {
         try (ProcessGroup group = startWrapper("exec perl parent.pl exit")) {
