@@ -1,6 +1,7 @@
 package dev.effectcert.cli;
 
 import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,8 +14,7 @@ public final class EngineLocator {
     public static final String REFERENCE = "reference";
     static final String VARIANT_PREFIX = REFERENCE + ":";
 
-    public static final String MANIFEST_NAME = "engine.yaml";
-    private static final String ALTERNATIVE_MANIFEST_NAME = "engine.yml";
+    private static final String MANIFEST_NAME = "engine.yaml";
     private static final String EXTENSION = ".yaml";
 
     private EngineLocator() {}
@@ -28,20 +28,7 @@ public final class EngineLocator {
             return locateVariant(name.substring(VARIANT_PREFIX.length()));
         }
         Path path = Path.of(engine);
-        return Files.isDirectory(path) ? findManifestInDirectory(path) : path;
-    }
-
-    private static Path findManifestInDirectory(Path directory) {
-        Path defaultFile = directory.resolve(MANIFEST_NAME);
-        Path alternativeFile = directory.resolve(ALTERNATIVE_MANIFEST_NAME);
-        if (!Files.exists(alternativeFile)) {
-            return defaultFile;
-        }
-        if (Files.exists(defaultFile)) {
-            throw new InvalidInputException("--engine: both " + defaultFile + " and " + alternativeFile
-                    + " exist; pass the path of one of them");
-        }
-        return alternativeFile;
+        return Files.isDirectory(path) ? Manifests.locateFile(path) : path;
     }
 
     private static Path locateVariant(String variant) throws IOException {

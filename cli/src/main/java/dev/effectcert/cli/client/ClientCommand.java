@@ -35,7 +35,7 @@ public abstract class ClientCommand implements Callable<Integer> {
     protected abstract int callLab(LabClient client) throws IOException, InterruptedException;
 
     @Override
-    public final Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         if (clientFile == null) {
             throw new InvalidInputException("--lab: is required unless " + CONFIG_VARIABLE + " is set");
         }

@@ -8,11 +8,11 @@ import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunStatus;
+import dev.effectcert.lab.archive.BuildArchive;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.config.YamlFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +55,18 @@ public final class SubmitCommand extends ClientCommand {
     @Nullable
     Path outputDirectory;
 
+    @Option(names = "--dry-run", description = "Lists every path that would be uploaded, and contacts no lab.")
+    boolean isDryRun;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (!isDryRun) {
+            return super.call();
+        }
+        System.out.print(BuildArchive.readSubmission(EngineLocator.locateManifest(engine), BuildText::formatListing));
+        return ExitCodes.PASS;
+    }
+
     @Override
     protected int callLab(LabClient client) throws IOException, InterruptedException {
         String profile = profileOption.getProfile();
@@ -63,7 +75,8 @@ public final class SubmitCommand extends ClientCommand {
         String profileYaml = Profiles.isBuiltIn(profile)
                 ? null
                 : YamlFiles.readTree(Path.of(profile)).toString();
-        Build build = uploadBuild(client);
+        Build build = client.uploadBuild(
+                EngineLocator.locateManifest(engine), contents -> System.err.print(BuildText.formatSummary(contents)));
         if (outputDirectory != null) {
             OutputDirectories.createDirectory(outputDirectory);
         }
@@ -85,11 +98,5 @@ public final class SubmitCommand extends ClientCommand {
         return completion == null
                 ? ExitCodes.RUNNER_BLOCKED
                 : completion.outcome().getExitCode();
-    }
-
-    private Build uploadBuild(LabClient client) throws IOException, InterruptedException {
-        Path path = EngineLocator.locateManifest(engine);
-        boolean isArchive = Files.isRegularFile(path) && path.toString().matches("(?is).*\\.(zip|tar|tar\\.gz|tgz)");
-        return isArchive ? client.uploadArchive(path, EngineLocator.MANIFEST_NAME) : client.uploadBuild(path);
     }
 }

@@ -4,6 +4,7 @@ import dev.effectcert.agent.api.AgentEndpoints;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.BuildDigest;
+import dev.effectcert.lab.archive.BuildScanner;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.transport.Empty;
@@ -112,10 +113,10 @@ public final class RunDirectories implements AutoCloseable {
         Path archive = Files.createDirectory(parent).resolve("build.zip");
         Path directory = parent.resolve("build");
         fetchArchive(request, archive);
-        ArchiveExtractor.extractStoredArchive(archive, directory);
+        ArchiveExtractor.extractStoredBuild(archive, directory);
         Files.delete(archive);
-        String actualDigest = BuildDigest.computeDigest(
-                directory.resolve(build.manifestName()), build.manifest().files());
+        String actualDigest = BuildDigest.computeDigest(BuildScanner.scanBuild(
+                directory.resolve(build.manifestName()), build.manifest().files(), BuildScanner.Source.STORED));
         if (!actualDigest.equals(build.buildDigest())) {
             throw new IOException("the extracted files have the digest " + actualDigest);
         }

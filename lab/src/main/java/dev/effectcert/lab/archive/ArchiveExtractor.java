@@ -1,23 +1,19 @@
 package dev.effectcert.lab.archive;
 
+import dev.effectcert.lab.archive.EntryWriter.Limits;
 import dev.effectcert.protocol.InvalidInputException;
-import dev.effectcert.protocol.config.FieldChecks;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.GZIPInputStream;
-import org.apache.commons.compress.archivers.ArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -27,33 +23,23 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.TaggedIOException;
 import org.apache.commons.io.input.ProxyInputStream;
-import org.apache.commons.io.output.TaggedOutputStream;
 
-/**
- * Extracts an untrusted zip, tar or gzipped tar archive. It creates only directories and regular files, in a new
- * directory, so no entry can lead outside it. Confined to one thread.
- */
+/** Extracts an untrusted zip, tar or gzipped tar archive into a new directory. Confined to one thread. */
 public final class ArchiveExtractor {
-    private static final int MAX_ENTRIES = 100_000;
+    static final int MAX_ENTRIES = 100_000;
     private static final int MAX_PATH_BYTES = 1024;
     private static final int LINUX_PATH_MAX = 4096;
-    private static final int MAX_NAME_BYTES = 255;
     // The libraries hold a zip's directory, and a tar entry's extended headers, in memory.
     private static final int MAX_ZIP_METADATA_BYTES = 32 << 20;
     private static final int MAX_TAR_HEADER_BYTES = 64 << 10;
     private static final int SIGNATURE_BYTES = 512;
+    private static final int TAR_END_MARKER_BYTES = 1024;
 
-    private record Limits(long bytes, int entries, int pathBytes) {}
-
-    private final Path root;
-    private final Limits limits;
-    private long byteCount;
-    private int entryCount;
+    private final EntryWriter writer;
     private long remainingMetadataBytes = Long.MAX_VALUE;
 
-    private ArchiveExtractor(Path root, Limits limits) {
-        this.root = root;
-        this.limits = limits;
+    private ArchiveExtractor(EntryWriter writer) {
+        this.writer = writer;
     }
 
     /**
@@ -63,31 +49,38 @@ public final class ArchiveExtractor {
      * @throws IOException if the local disk fails
      */
     public static void extractArchive(Path archive, Path directory, long maxBytes) throws IOException {
-        extractWithin(archive, directory, new Limits(maxBytes, MAX_ENTRIES, MAX_PATH_BYTES));
+        extractWithin(archive, directory, new Limits(maxBytes, MAX_ENTRIES, MAX_PATH_BYTES, false));
+    }
+
+    /** Like {@link #extractArchive}, but creates symbolic links, whatever their targets. {@link BuildScanner} checks those. */
+    static void extractBuild(Path archive, Path directory, long maxBytes) throws IOException {
+        extractWithin(archive, directory, new Limits(maxBytes, MAX_ENTRIES, MAX_PATH_BYTES, true));
+    }
+
+    /** Extracts an archive from {@link ZipWriter#writeBuild}. */
+    public static void extractStoredBuild(Path archive, Path directory) throws IOException {
+        extractWithin(archive, directory, new Limits(Long.MAX_VALUE, Integer.MAX_VALUE, LINUX_PATH_MAX, true));
     }
 
     /** Extracts an archive that the lab wrote. The limits of an upload do not apply: a run's logs can exceed them. */
     public static void extractStoredArchive(Path archive, Path directory) throws IOException {
-        extractWithin(archive, directory, new Limits(Long.MAX_VALUE, Integer.MAX_VALUE, LINUX_PATH_MAX));
+        extractWithin(archive, directory, new Limits(Long.MAX_VALUE, Integer.MAX_VALUE, LINUX_PATH_MAX, false));
     }
 
     private static void extractWithin(Path archive, Path directory, Limits limits) throws IOException {
-        ArchiveExtractor extractor =
-                new ArchiveExtractor(directory.toAbsolutePath().normalize(), limits);
-        setPermissions(Files.createDirectory(directory), true);
+        ArchiveExtractor extractor = new ArchiveExtractor(new EntryWriter(directory, limits));
         try (InputStream input = new BufferedInputStream(Files.newInputStream(archive))) {
-            input.mark(SIGNATURE_BYTES);
-            byte[] signature = input.readNBytes(SIGNATURE_BYTES);
-            input.reset();
+            byte[] signature = peekSignature(input);
             if (ZipArchiveInputStream.matches(signature, signature.length)) {
                 extractor.extractZip(archive);
             } else if (GzipCompressorInputStream.matches(signature, signature.length)) {
-                extractor.extractTar(new GZIPInputStream(input));
+                extractor.extractGzip(input);
             } else if (TarArchiveInputStream.matches(signature, signature.length)) {
                 extractor.extractTar(input);
             } else {
                 throw new InvalidInputException("archive: expected the format zip, tar or tar.gz");
             }
+            extractor.writer.createSymbolicLinks();
         } catch (TaggedIOException | FileSystemException diskFailure) {
             throw diskFailure;
         } catch (IOException | IllegalArgumentException e) {
@@ -105,13 +98,24 @@ public final class ArchiveExtractor {
             remainingMetadataBytes = Long.MAX_VALUE;
             for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
                 try (CheckedInputStream content = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
-                    extractEntry(entry, entry.isUnixSymlink(), entry.getUnixMode(), content);
-                    require(
+                    extractZipEntry(entry, content);
+                    EntryWriter.require(
                             entry.isDirectory() || content.getChecksum().getValue() == entry.getCrc(),
                             entry.getName(),
                             "is corrupt: its CRC-32 does not match");
                 }
             }
+        }
+    }
+
+    private void extractGzip(InputStream compressedInput) throws IOException {
+        try (InputStream input = new BufferedInputStream(new GZIPInputStream(compressedInput))) {
+            byte[] signature = peekSignature(input);
+            if (!TarArchiveInputStream.matches(signature, signature.length)) {
+                throw new InvalidInputException(
+                        "archive: is compressed with gzip, but its content is not a tar archive");
+            }
+            extractTar(input);
         }
     }
 
@@ -127,70 +131,59 @@ public final class ArchiveExtractor {
                 remainingMetadataBytes = MAX_TAR_HEADER_BYTES;
                 TarArchiveEntry entry = tar.getNextEntry();
                 if (entry == null) {
-                    return;
+                    break;
                 }
                 remainingMetadataBytes = Long.MAX_VALUE;
-                boolean isSpecial = entry.isSymbolicLink()
-                        || entry.isLink()
-                        || entry.isFIFO()
-                        || entry.isBlockDevice()
-                        || entry.isCharacterDevice();
-                extractEntry(entry, isSpecial, entry.getMode(), tar);
+                extractTarEntry(entry, tar);
             }
+            if (MAX_TAR_HEADER_BYTES - remainingMetadataBytes < TAR_END_MARKER_BYTES) {
+                throw new EOFException("the tar archive has no end marker");
+            }
+            // gzip verifies its CRC-32 only at the end of the stream, which follows the tar archive's padding.
+            remainingMetadataBytes = MAX_ZIP_METADATA_BYTES;
+            IOUtils.consume(meteredInput);
         }
     }
 
-    private void extractEntry(ArchiveEntry entry, boolean isSpecial, int mode, InputStream content) throws IOException {
+    private void extractTarEntry(TarArchiveEntry entry, InputStream content) throws IOException {
         String name = entry.getName();
-        require(
-                !isSpecial,
-                name,
-                "is a link or a special file; \"tar --dereference --hard-dereference\" stores links as files");
-        Path target = resolveEntry(name);
-        // A new directory is counted when it is created.
-        if (!entry.isDirectory() || Files.isDirectory(target)) {
-            countEntry(name);
-        }
-        createDirectories(entry.isDirectory() ? target : target.resolveSibling(""), name);
-        if (!entry.isDirectory()) {
-            require(Files.notExists(target), name, "occurs twice");
-            try (OutputStream output =
-                    new TaggedOutputStream(Files.newOutputStream(target, StandardOpenOption.CREATE_NEW))) {
-                byteCount += IOUtils.copyLarge(content, output, 0, limits.bytes() - byteCount);
-            }
-            require(content.read() < 0, name, "exceeds the limit of " + limits.bytes() + " extracted bytes");
-            setPermissions(target, (mode & 0100) != 0);
+        EntryWriter.require(entry.isCheckSumOK(), name, "is corrupt: its header checksum does not match");
+        // The library decodes an invalid byte as a question mark.
+        EntryWriter.require(
+                !name.contains("?"), name, "has a name that is not valid UTF-8, or contains \"?\"; rename it");
+        EntryWriter.require(
+                !entry.isFIFO() && !entry.isBlockDevice() && !entry.isCharacterDevice(), name, "is a special file");
+        if (entry.isSymbolicLink()) {
+            writer.addSymbolicLink(name, entry.getLinkName());
+        } else if (entry.isLink()) {
+            writer.copyFile(name, entry.getLinkName(), entry.getMode());
+        } else if (entry.isDirectory()) {
+            writer.writeDirectory(name);
+        } else {
+            writer.writeFile(name, entry.getMode(), content);
         }
     }
 
-    private Path resolveEntry(String name) {
-        require(
-                !name.contains("\0")
-                        && countBytes(name) <= limits.pathBytes()
-                        && Arrays.stream(name.split("/")).allMatch(part -> countBytes(part) <= MAX_NAME_BYTES),
+    private void extractZipEntry(ZipArchiveEntry entry, InputStream content) throws IOException {
+        String name = entry.getName();
+        EntryWriter.require(
+                name.equals(new String(entry.getRawName(), StandardCharsets.UTF_8)) || !name.contains("?"),
                 name,
-                "is not a valid path of at most " + limits.pathBytes() + " bytes");
-        require(
-                !name.startsWith("/") && !Path.of(name).normalize().startsWith(".."),
-                name,
-                "is outside the archive's directory");
-        return root.resolve(Path.of(name).normalize());
-    }
-
-    private void createDirectories(Path directory, String entryName) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            createDirectories(directory.resolveSibling(""), entryName);
-            require(Files.notExists(directory), entryName, "needs a directory where the archive has a file");
-            countEntry(entryName);
-            setPermissions(Files.createDirectory(directory), true);
+                "has a name that is not valid UTF-8; rename it");
+        if (entry.isUnixSymlink()) {
+            writer.addSymbolicLink(name, new String(content.readNBytes(LINUX_PATH_MAX), StandardCharsets.UTF_8));
+        } else if (entry.isDirectory()) {
+            writer.writeDirectory(name);
+        } else {
+            writer.writeFile(name, entry.getUnixMode(), content);
         }
     }
 
-    private void countEntry(String name) {
-        require(
-                ++entryCount <= limits.entries(),
-                name,
-                "exceeds the limit of " + limits.entries() + " entries and directories");
+    private static byte[] peekSignature(InputStream input) throws IOException {
+        input.mark(SIGNATURE_BYTES);
+        byte[] signature = input.readNBytes(SIGNATURE_BYTES);
+        input.reset();
+        return signature;
     }
 
     private void countMetadata(int readCount) {
@@ -200,17 +193,5 @@ public final class ArchiveExtractor {
                     "archive: its headers exceed the limit of %s bytes for a zip directory or %s bytes for a tar entry"
                             .formatted(MAX_ZIP_METADATA_BYTES, MAX_TAR_HEADER_BYTES));
         }
-    }
-
-    private static int countBytes(String text) {
-        return text.getBytes(StandardCharsets.UTF_8).length;
-    }
-
-    private static void setPermissions(Path path, boolean isExecutable) throws IOException {
-        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(isExecutable ? "rwxr-xr-x" : "rw-r--r--"));
-    }
-
-    private static void require(boolean condition, String entryName, String problem) {
-        new FieldChecks("archive").require(condition, "entry \"" + entryName + "\"", problem);
     }
 }

@@ -1,64 +1,148 @@
 package dev.effectcert.lab.archive;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.config.FieldChecks;
+import dev.effectcert.protocol.config.YamlFiles;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Refuses to upload files that a team did not mean to publish. Omitting them instead would change the build digest. */
-public final class BuildSecrets {
-    private static final Pattern ENVIRONMENT_FILE_NAME =
-            Pattern.compile("\\.env(?!.*\\.(example|sample|template)$)(\\..+)?");
-    // A client file has about 1 KiB.
-    private static final long MAX_CLIENT_FILE_BYTES = 64 << 10;
-    private static final String REMEDY =
-            "; move it out of the build, or list the build's files under \"files\" (name it there to upload it)";
+/**
+ * Refuses a build that has a file which its team did not choose to upload. The allowlist is the manifest: its {@code
+ * files} other than ".", and the paths in its commands. The search for credentials only backs that up.
+ */
+public final class UploadPolicy {
+    private static final Pattern CREDENTIAL_FILE_NAME =
+            Pattern.compile("(?i).*\\.(env|p12|pfx|tfstate|tfvars)|(credentials|secrets?)(\\.(json|ya?ml|toml|ini))?");
+    private static final Pattern PRIVATE_KEY =
+            Pattern.compile("-----BEGIN [A-Z ]{0,20}PRIVATE KEY-----(\\s|\\\\[rn]){1,20}[\\w+/-]{9}");
+    // A client file has about 1 KiB, and a private key up to 13 KiB.
+    private static final long MAX_CREDENTIAL_BYTES = 64 << 10;
+    private static final int CHUNK_BYTES = 1 << 20;
 
-    private BuildSecrets() {}
+    private UploadPolicy() {}
 
-    /**
-     * Refuses a client file with {@code token} anywhere in the build. Refuses an environment file, or a link that leaves
-     * the build, unless one of {@code entries} names it or a subdirectory that contains it.
-     */
-    public static void requireNoSecrets(Path manifestFile, List<String> entries, String token) throws IOException {
+    /** Scans the build of {@code manifestFile}, and throws {@link InvalidInputException} unless it can be uploaded. */
+    public static BuildContents selectContents(Path manifestFile, BuildScanner.Source source) throws IOException {
+        Manifest manifest = Manifests.load(manifestFile);
+        BuildContents contents = BuildScanner.scanBuild(manifestFile, manifest.files(), source);
         FieldChecks checks = new FieldChecks(manifestFile.toString());
-        Path buildDirectory = manifestFile.toAbsolutePath().resolveSibling("").toRealPath();
-        // The entry "." normalizes to the empty path, which is no prefix of any name.
-        List<Path> listedPaths =
-                entries.stream().map(entry -> Path.of(entry).normalize()).toList();
-        for (String name : BuildDigest.listFiles(manifestFile, entries)) {
-            Path path = Path.of(name);
+        SortedSet<String> commandPaths = listCommandPaths(manifest, contents);
+        Set<Path> namedPaths = Stream.of(manifest.files(), commandPaths, List.of(contents.getManifestName()))
+                .flatMap(Collection::stream)
+                .map(name -> Path.of(name).normalize())
+                .collect(Collectors.toSet());
+        SortedSet<String> names = contents.listFilesWithManifest();
+        names.addAll(contents.links().keySet());
+        for (String name : names) {
             checks.require(
-                    !containsToken(buildDirectory.resolve(path), token),
+                    listPrefixes(name).anyMatch(namedPaths::contains),
                     "files",
-                    "\"" + name + "\" contains the team's lab token; move it out of the build,"
-                            + " or list the build's files under \"files\" without it");
-            if (path.equals(manifestFile.getFileName()) || listedPaths.stream().anyMatch(path::startsWith)) {
-                continue;
-            }
-            for (int nameCount = 1; nameCount <= path.getNameCount(); nameCount++) {
-                Path prefix = path.subpath(0, nameCount);
-                Path file = buildDirectory.resolve(prefix);
-                checks.require(
-                        !Files.isSymbolicLink(file) || file.toRealPath().startsWith(buildDirectory),
-                        "files",
-                        "\"" + prefix + "\" is a symbolic link to a path outside " + buildDirectory + REMEDY);
-            }
+                    "\"%s\" is not listed, and only listed paths are uploaded. List the files and directories that the engine needs under \"files\", without \".\", as in files: [%s]"
+                            .formatted(name, commandPaths.isEmpty() ? "bin, lib" : String.join(", ", commandPaths)));
+        }
+        for (String name : commandPaths) {
             checks.require(
-                    !ENVIRONMENT_FILE_NAME
-                            .matcher(String.valueOf(path.getFileName()))
-                            .matches(),
+                    Files.isDirectory(contents.resolvePath(name))
+                            || listPrefixes(name).map(Path::toString).anyMatch(prefix -> names.contains(prefix)),
                     "files",
-                    "\"" + name + "\" is an environment file, which may contain secrets" + REMEDY);
+                    "\"" + name + "\" is used by a command, but is not in the build; list it under \"files\"");
+        }
+        for (String name : contents.files()) {
+            checks.require(
+                    name.equals(contents.getManifestName())
+                            || BuildScanner.isInInstalledPackage(name)
+                            || !isCredential(contents.resolvePath(name))
+                            || manifest.files().stream()
+                                    .anyMatch(
+                                            entry -> Path.of(entry).normalize().equals(Path.of(name))),
+                    "files",
+                    "\"" + name
+                            + "\" appears to hold credentials; move it out of the build or, if it is no secret, list the file itself under \"files\"");
+        }
+        return contents;
+    }
+
+    /** Refuses a build in which any file, even a listed one, contains {@code token}. */
+    public static void requireNoToken(BuildContents contents, String token) throws IOException {
+        for (String name : contents.listFilesWithManifest()) {
+            new FieldChecks(contents.manifestFile().toString())
+                    .require(
+                            !containsText(contents.resolvePath(name), token),
+                            "files",
+                            "\"" + name
+                                    + "\" contains the team's lab token; move it out of the build, or narrow \"files\"");
         }
     }
 
-    /** Compares content, not paths, so that a copy of the client file is found too. */
-    private static boolean containsToken(Path file, String token) throws IOException {
-        return Files.size(file) <= MAX_CLIENT_FILE_BYTES
-                && Files.readString(file, StandardCharsets.ISO_8859_1).contains(token);
+    /** Returns the images, and the arguments that are paths of files below the manifest's directory. */
+    private static SortedSet<String> listCommandPaths(Manifest manifest, BuildContents contents) {
+        Stream<String> arguments = Stream.concat(
+                        manifest.host().command().stream(),
+                        manifest.services().stream()
+                                .flatMap(service ->
+                                        Stream.concat(service.command().stream(), service.readinessCommand().stream())))
+                // A bare word is a subcommand or a program on the PATH, even if a file has its name.
+                .filter(argument -> argument.contains("/") || argument.contains("."))
+                .filter(argument -> !argument.startsWith("/")
+                        && !Path.of(argument).normalize().startsWith(".."))
+                .filter(argument -> Files.isRegularFile(contents.resolvePath(argument)));
+        return Stream.concat(arguments, manifest.listImages().stream())
+                .map(name -> Path.of(name).normalize().toString())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static Stream<Path> listPrefixes(String name) {
+        return Stream.iterate(Path.of(name), Objects::nonNull, Path::getParent);
+    }
+
+    private static boolean isCredential(Path file) throws IOException {
+        if (CREDENTIAL_FILE_NAME.matcher(file.getFileName().toString()).matches()) {
+            return true;
+        }
+        if (Files.size(file) > MAX_CREDENTIAL_BYTES) {
+            return false;
+        }
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        return PRIVATE_KEY.matcher(content).find() || (content.contains("urls") && isClientFile(file));
+    }
+
+    private static boolean isClientFile(Path file) {
+        try {
+            JsonNode tree = YamlFiles.readTree(file);
+            return tree.has("urls") && tree.has("token");
+        } catch (InvalidInputException _) {
+            return false;
+        }
+    }
+
+    private static boolean containsText(Path file, String text) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            String window = "";
+            for (byte[] chunk = input.readNBytes(CHUNK_BYTES);
+                    chunk.length > 0;
+                    chunk = input.readNBytes(CHUNK_BYTES)) {
+                window = window.substring(Math.max(0, window.length() - text.length()))
+                        + new String(chunk, StandardCharsets.ISO_8859_1);
+                if (window.contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 }

@@ -1,13 +1,14 @@
 package dev.effectcert.lab.archive;
 
-import dev.effectcert.protocol.manifest.Manifest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
@@ -25,6 +26,7 @@ import org.apache.commons.compress.archivers.zip.UnixStat;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.Uncheck;
 
 /** Writes zip archives whose bytes depend only on the comment and the files' relative paths, contents and executable bits. */
@@ -38,18 +40,11 @@ public final class ZipWriter {
 
     private ZipWriter() {}
 
-    /** Writes the manifest and the files that its build digest covers. */
-    public static void writeBuild(Path manifestFile, Manifest manifest, String comment, Path archive)
-            throws IOException {
-        Path absoluteFile = manifestFile.toAbsolutePath();
-        SortedSet<String> names = BuildDigest.listFiles(manifestFile, manifest.files());
-        names.add(absoluteFile.getFileName().toString());
-        // An entry of the manifest's files must exist even if it is an empty directory.
-        manifest.files().stream()
-                .map(entry -> Path.of(entry).normalize().toString())
-                .filter(entry -> !entry.isEmpty() && Files.isDirectory(absoluteFile.resolveSibling(entry)))
-                .forEach(entry -> names.add(entry + "/"));
-        writeFiles(absoluteFile.resolveSibling(""), names, comment, archive);
+    /** Writes the manifest and the files and links that its build digest covers. */
+    public static void writeBuild(BuildContents contents, String comment, Path archive) throws IOException {
+        SortedSet<String> names = contents.listFilesWithManifest();
+        contents.directories().forEach(directory -> names.add(directory + "/"));
+        writeFiles(contents.resolvePath(""), names, contents.links(), comment, archive);
     }
 
     /** Writes the regular files under {@code root} that match {@code filter}. */
@@ -59,6 +54,7 @@ public final class ZipWriter {
             writeFiles(
                     root,
                     files.map(file -> root.relativize(file).toString()).collect(Collectors.toCollection(TreeSet::new)),
+                    Map.of(),
                     "",
                     archive);
         }
@@ -72,7 +68,8 @@ public final class ZipWriter {
         }
     }
 
-    private static void writeFiles(Path root, SortedSet<String> names, String comment, Path archive)
+    private static void writeFiles(
+            Path root, SortedSet<String> names, Map<String, String> links, String comment, Path archive)
             throws IOException {
         // One core deflates about 55 MB/s, and a run's logs or evidence can have gigabytes.
         try (ScratchDirectory scratch =
@@ -85,8 +82,13 @@ public final class ZipWriter {
                     executor, new DefaultBackingStoreSupplier(scratch.path()), Deflater.BEST_SPEED);
             for (String name : names) {
                 Path file = root.resolve(name);
-                creator.addArchiveEntry(createEntry(name, file), () -> Uncheck.get(() -> openContent(file)));
+                int mode = (name.endsWith("/") ? UnixStat.DIR_FLAG : UnixStat.FILE_FLAG)
+                        | (Files.isExecutable(file) ? 0755 : 0644);
+                creator.addArchiveEntry(createEntry(name, mode), () -> Uncheck.get(() -> openContent(file)));
             }
+            links.forEach((name, target) -> creator.addArchiveEntry(
+                    createEntry(name, UnixStat.LINK_FLAG | 0777),
+                    () -> IOUtils.toInputStream(target, StandardCharsets.UTF_8)));
             creator.writeTo(output);
         } catch (ExecutionException e) {
             throw new IOException("cannot archive " + root + ": " + e.getCause(), e);
@@ -96,11 +98,10 @@ public final class ZipWriter {
         }
     }
 
-    private static ZipArchiveEntry createEntry(String name, Path file) {
+    private static ZipArchiveEntry createEntry(String name, int mode) {
         ZipArchiveEntry entry = new ZipArchiveEntry(name);
         entry.setTime(ENTRY_TIME_MS);
-        entry.setUnixMode((entry.isDirectory() ? UnixStat.DIR_FLAG : UnixStat.FILE_FLAG)
-                | (Files.isExecutable(file) ? 0755 : 0644));
+        entry.setUnixMode(mode);
         entry.setMethod(COMPRESSED_NAME.matcher(name).matches() ? ZipEntry.STORED : ZipEntry.DEFLATED);
         return entry;
     }

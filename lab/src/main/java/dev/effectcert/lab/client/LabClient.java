@@ -11,12 +11,12 @@ import dev.effectcert.lab.api.RunQuery;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ArchiveExtractor;
-import dev.effectcert.lab.archive.BuildSecrets;
+import dev.effectcert.lab.archive.BuildArchive;
+import dev.effectcert.lab.archive.BuildContents;
 import dev.effectcert.lab.archive.ScratchDirectory;
+import dev.effectcert.lab.archive.UploadPolicy;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.protocol.Json;
-import dev.effectcert.protocol.manifest.Manifest;
-import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -37,6 +37,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of the lab API. A refusal is a {@link dev.effectcert.transport.HttpStatusException}. */
@@ -58,6 +59,7 @@ public final class LabClient implements AutoCloseable {
         return callApi("GET", "/lab", BodyPublishers.noBody(), LabStatus.class);
     }
 
+    /** Sends {@code archive} as it is. */
     public Build uploadArchive(Path archive, String manifestName) throws IOException, InterruptedException {
         return Json.decode(
                 transferFile(
@@ -65,17 +67,26 @@ public final class LabClient implements AutoCloseable {
                 Build.class);
     }
 
-    /** Uploads {@code manifestFile} and the files that it lists, unless {@link BuildSecrets} refuses one. */
+    /** Uploads {@code manifestFile} and the files that it lists, unless {@link UploadPolicy} refuses one. */
     public Build uploadBuild(Path manifestFile) throws IOException, InterruptedException {
-        Manifest manifest = Manifests.load(manifestFile);
-        BuildSecrets.requireNoSecrets(manifestFile, manifest.files(), token);
-        Path archive = Files.createTempFile("effectcert-build", ".zip");
-        try {
-            ZipWriter.writeBuild(manifestFile, manifest, "", archive);
-            return uploadArchive(archive, manifestFile.getFileName().toString());
-        } finally {
-            Files.delete(archive);
-        }
+        return uploadBuild(manifestFile, _ -> {});
+    }
+
+    /**
+     * Uploads the build of a manifest or of an archive, of which nothing else is sent.
+     *
+     * @param listener receives the contents once they have passed every check, and before they are sent
+     */
+    public Build uploadBuild(Path manifestOrArchive, Consumer<BuildContents> listener)
+            throws IOException, InterruptedException {
+        return BuildArchive.readSubmission(manifestOrArchive, contents -> {
+            UploadPolicy.requireNoToken(contents, token);
+            listener.accept(contents);
+            try (ScratchDirectory scratch = ScratchDirectory.createIn(PathUtils.getTempDirectory())) {
+                ZipWriter.writeBuild(contents, "", scratch.resolve("build.zip"));
+                return uploadArchive(scratch.resolve("build.zip"), contents.getManifestName());
+            }
+        });
     }
 
     /** {@code request} needs an idempotency key, because the call may be repeated. */

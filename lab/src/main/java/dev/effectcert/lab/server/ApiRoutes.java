@@ -15,7 +15,6 @@ import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Objects;
 
 /** The routes of the lab API, which {@code docs/lab-api.md} describes. */
 final class ApiRoutes {
@@ -66,7 +65,7 @@ final class ApiRoutes {
     }
 
     private static void receiveBuild(ApiCall call, LabLimits limits) throws IOException, InterruptedException {
-        String manifestName = Objects.requireNonNullElse(call.http().getQueryParameter("manifest"), "engine.yaml");
+        String manifestName = call.http().getQueryParameter("manifest");
         call.http()
                 .sendJson(call.lab()
                         .getBuildIntake()
@@ -84,6 +83,10 @@ final class ApiRoutes {
     }
 
     private static ObjectNode receiveObject(HttpCall http) {
+        String encoding = http.routing().request().getHeader("Content-Encoding");
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            throw new HttpStatusException(415, "the body has Content-Encoding " + encoding + "; send it uncompressed");
+        }
         try {
             if (Json.MAPPER.readTree(new String(http.receiveBytes(MAX_JSON_BYTES), StandardCharsets.UTF_8))
                     instanceof ObjectNode object) {

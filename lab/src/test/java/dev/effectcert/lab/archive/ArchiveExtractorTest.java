@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -44,7 +47,8 @@ class ArchiveExtractorTest {
                 Files.writeString(source.resolve("host"), "code"), PosixFilePermissions.fromString("rwx------"));
         Files.writeString(source.resolve("unlisted"), "secret");
         Manifest manifest = Manifests.load(manifestFile);
-        ZipWriter.writeBuild(manifestFile, manifest, "comment", getArchive());
+        ZipWriter.writeBuild(
+                UploadPolicy.selectContents(manifestFile, BuildScanner.Source.UPLOAD), "comment", getArchive());
 
         Path output = extractArchive();
         assertThat(BuildDigest.computeDigest(output.resolve("engine.yaml"), manifest.files()))
@@ -73,8 +77,54 @@ class ArchiveExtractorTest {
         TarArchiveEntry link = new TarArchiveEntry("link", type);
         link.setLinkName(directory.toString());
         writeTar(link, new TarArchiveEntry("link/escaped"));
-        assertRefusal("is a link or a special file");
+        assertRefusal(link.isLink() || link.isSymbolicLink() ? "is a link" : "is a special file");
         assertThat(directory.resolve("escaped")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {TarConstants.LF_SYMLINK, TarConstants.LF_LINK})
+    void shouldNotWriteThroughALinkOfABuild(byte type) throws IOException {
+        TarArchiveEntry link = new TarArchiveEntry("link", type);
+        link.setLinkName(directory.toString());
+        writeTar(link, new TarArchiveEntry("link/escaped"));
+
+        assertThatThrownBy(() -> ArchiveExtractor.extractBuild(getArchive(), directory.resolve("output"), MAX_BYTES))
+                .isInstanceOf(InvalidInputException.class);
+        assertThat(directory.resolve("escaped")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void shouldRefuseACorruptGzipTrailer(int offsetFromEnd) throws IOException {
+        writeTar(new TarArchiveEntry("file"));
+        byte[] bytes = Files.readAllBytes(getArchive());
+        bytes[bytes.length - offsetFromEnd] ^= 1;
+        Files.write(getArchive(), bytes);
+
+        assertRefusal("corrupt or truncated");
+    }
+
+    @Test
+    void shouldRefuseATarThatEndsBetweenEntriesOrHasACorruptHeader() throws IOException {
+        writeTar(new TarArchiveEntry("first"), new TarArchiveEntry("second"));
+        byte[] tar = new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(getArchive()))).readAllBytes();
+        Files.write(getArchive(), Arrays.copyOf(tar, 512));
+        assertRefusal("no end marker");
+
+        PathUtils.deleteDirectory(directory.resolve("output"));
+        tar[512] ^= 1;
+        Files.write(getArchive(), tar);
+        assertRefusal("header checksum");
+    }
+
+    @Test
+    void shouldRefuseALatin1Name() throws IOException {
+        try (ZipOutputStream zip =
+                new ZipOutputStream(Files.newOutputStream(getArchive()), StandardCharsets.ISO_8859_1)) {
+            zip.putNextEntry(new ZipEntry("café.txt"));
+        }
+
+        assertRefusal("not valid UTF-8");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.effectcert.protocol.manifest;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,5 +35,13 @@ public record Manifest(
 
     public boolean hasConnectionOwnership() {
         return ownership == OwnershipKind.CONNECTION;
+    }
+
+    public List<String> listImages() {
+        return Stream.concat(
+                        Stream.ofNullable(host.image()),
+                        services.stream().flatMap(service -> Stream.ofNullable(service.image())))
+                .distinct()
+                .toList();
     }
 }

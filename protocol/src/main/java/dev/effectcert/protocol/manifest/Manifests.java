@@ -2,7 +2,9 @@ package dev.effectcert.protocol.manifest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.config.YamlFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +15,24 @@ public final class Manifests {
 
     private Manifests() {}
 
+    /** Returns the {@code engine.yaml} or {@code engine.yml} of {@code directory}, which must not have both. */
+    public static Path locateFile(Path directory) {
+        Path defaultFile = directory.resolve("engine.yaml");
+        Path alternativeFile = directory.resolve("engine.yml");
+        if (!Files.exists(alternativeFile)) {
+            return defaultFile;
+        }
+        if (Files.exists(defaultFile)) {
+            throw new InvalidInputException(
+                    "both " + defaultFile + " and " + alternativeFile + " exist; pass the path of one of them");
+        }
+        return alternativeFile;
+    }
+
     /**
      * Loads {@code file}.
      *
-     * @throws dev.effectcert.protocol.InvalidInputException if it is missing or invalid
+     * @throws InvalidInputException if it is missing or invalid
      */
     public static Manifest load(Path file) {
         ObjectNode tree = YamlFiles.normalizeTree(file.toString(), YamlFiles.readTree(file), Manifest.class);
