@@ -41,7 +41,7 @@
   </div>
   !{long waivedCount = coverage.scenarios().stream().filter(Coverage.ScenarioCounts::isWaived).count();}
   <details>
-    <summary>Scenarios staged: ${coverage.scenarios().stream().filter(counts -> counts.staged() > 0).count()} of ${coverage.scenarios().size()}@if(waivedCount > 0); inapplicable: ${waivedCount}@endif</summary>
+    <summary>Scenarios staged: ${coverage.scenarios().stream().filter(counts -> counts.staged() > 0).count()} of the ${coverage.scenarios().size()} that this manifest allows@if(waivedCount > 0); inapplicable: ${waivedCount}@endif</summary>
     <table>
       <tr><th>Scenario</th><th class="number">Attempted</th><th class="number">Staged</th><th>Note</th></tr>
       @for(Coverage.ScenarioCounts counts : coverage.scenarios())
@@ -53,13 +53,14 @@
         </tr>
       @endfor
     </table>
+    <p class="muted">What the manifest rules out is listed under <a href="#exclusions">Not covered</a>.</p>
   </details>
   @if(!coverage.explainedRepeats().isEmpty())
     <details>
-      <summary>Explained repeats: ${coverage.explainedRepeats().size()} of ${Formats.formatCount(coverage.explainedRepeatCount())}</summary>
+      <summary>Explained repeats: ${Formats.formatCount(coverage.explainedRepeatCount())}@if(coverage.explainedRepeats().size() < coverage.explainedRepeatCount()), of which the first ${coverage.explainedRepeats().size()} are listed@endif</summary>
       <ul>
         @for(Finding repeat : coverage.explainedRepeats())
-          <li>${repeat.message()} <code class="muted">${repeat.records().toString()}</code></li>
+          <li><b>${repeat.id()}</b> ${repeat.message()} <code class="muted">${repeat.records().toString()}</code></li>
         @endfor
       </ul>
     </details>

@@ -7,10 +7,14 @@
 @param boolean expanded
 @param HtmlReport report
 <details class="finding" open="${expanded}">
-  <summary><code>${view.finding().reason().getCode()}</code> ${view.finding().message()}</summary>
+  <summary>
+    <b>${view.finding().id()}</b> <code>${view.finding().reason().getCode()}</code>
+    @if(view.cause() != null)<b>${view.cause().getTitle()}.</b>@endif
+    ${view.finding().message()}
+  </summary>
+  @template.story(view, report)
   @if(!view.events().isEmpty())
     <p class="muted">${view.plannedStep()}</p>
-    @template.diagram(view.diagram())
     @if(!view.listEffects().isEmpty())
       <table class="effects">
         <tr><th>Effect</th><th>Sender</th><th>logicalId</th><th>deliveryId</th><th>executionId</th></tr>
@@ -49,8 +53,8 @@
       <dt>Cited records</dt><dd><code>${view.finding().records().toString()}</code></dd>
     @endif
     @if(!view.plannedStep().isEmpty())
-      <dt>Full history</dt><dd><code>${report.commands().formatExplain(view.finding().step())}</code></dd>
+      <dt>Full history</dt><dd><code>${report.commands().formatExplain(view.finding())}</code></dd>
     @endif
-    <dt>Reproduce</dt><dd><code>${report.commands().formatRun(report.run())}</code></dd>
+    <dt>Whole run</dt><dd><code>${report.commands().formatRun(report.run())}</code></dd>
   </dl>
 </details>

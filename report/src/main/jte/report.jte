@@ -1,3 +1,4 @@
+@import dev.effectcert.evidence.event.RunEvent.ProgramStarted
 @import dev.effectcert.report.html.FindingView
 @import dev.effectcert.report.html.HtmlReport
 @import dev.effectcert.report.html.RunCharts
@@ -77,13 +78,18 @@
         <dt>Judge again</dt><dd><code>${report.commands().formatVerify()}</code>, with <code>--public-key FILE</code> to check who signed</dd>
         <dt>Read the records</dt><dd><code>${report.commands().formatExport()}</code></dd>
         <dt>Evidence</dt><dd><code>${report.verdict().evidenceDigest()}</code></dd>
+        @if(report.verdict().programs() != null)
+          @for(ProgramStarted program : report.verdict().programs())
+            <dt>Program</dt><dd><code><bdi>${program.path()}</bdi> ${program.digest()}</code></dd>
+          @endfor
+        @endif
         <dt>Signing key</dt><dd><code>${report.signature().keyFingerprint()}</code></dd>
       @endif
     </dl>
     @if(report.signature() == null)
       <p>No certificate was issued. This result says nothing about the engine; <code>logs/</code> has the harness's logs.</p>
     @else
-      <h3>Not covered</h3>
+      <h3 id="exclusions">Not covered</h3>
       <ul>
         @for(String exclusion : report.signature().exclusions())
           <li>${exclusion}</li>

@@ -1,14 +1,18 @@
 <style>
-  :root { --text: #1b2430; --muted: #5d6877; --rule: #e1e5eb; --red: #c22a2a; --green: #17794a; --blue: #235fc4; }
-  .pass, .met { --color: var(--green); --tint: #e4f4ea; }
-  .fail, .unmet { --color: var(--red); --tint: #fdeeee; }
-  .blocked, .unobservable { --color: #935c00; --tint: #fdf1d6; }
-  .runner_blocked { --color: #6b3fb5; --tint: #efe9fa; }
-  .inapplicable { --color: var(--muted); --tint: transparent; }
+  :root { --text: #1b2430; --muted: #5d6877; --rule: #e1e5eb; --red: #c22a2a; --green: #17794a; --blue: #235fc4; --amber: #935c00; --purple: #6b3fb5; --page: #f3f5f8; --card: #fff; }
+  @media screen and (prefers-color-scheme: dark) {
+    :root { color-scheme: dark; --text: #e4e8ee; --muted: #9aa5b4; --rule: #333c48; --red: #f27b7b; --green: #56c793; --blue: #7aaaf7; --amber: #e3b04f; --purple: #b79af0; --page: #12161c; --card: #1b212a; }
+  }
+  .pass, .met { --color: var(--green); }
+  .fail, .unmet { --color: var(--red); }
+  .blocked, .unobservable { --color: var(--amber); }
+  .runner_blocked { --color: var(--purple); }
+  .inapplicable { --color: var(--muted); }
+  section, tr, .badge { --tint: color-mix(in srgb, var(--color) 11%, transparent); }
 
-  body { margin: 0; background: #f3f5f8; color: var(--text); font: 14px/1.5 system-ui, sans-serif; overflow-wrap: anywhere; }
+  body { margin: 0; background: var(--page); color: var(--text); font: 14px/1.5 system-ui, sans-serif; overflow-wrap: anywhere; }
   main { max-width: 1140px; margin: 0 auto; padding: 8px 16px; }
-  header, section { margin: 16px 0; padding: 20px 28px; background: #fff; border: 1px solid var(--rule); border-radius: 10px; overflow-x: auto; }
+  header, section { margin: 16px 0; padding: 20px 28px; background: var(--card); border: 1px solid var(--rule); border-radius: 10px; overflow-x: auto; }
   header { border-top: 6px solid var(--color); }
   h1 { margin: 8px 0 14px; font-size: 28px; }
   h1 .muted { font-size: 16px; font-weight: 400; }
@@ -20,13 +24,17 @@
   pre { white-space: pre-wrap; }
   dl { display: grid; grid-template-columns: max-content 1fr; gap: 3px 20px; margin: 12px 0; }
   dd { margin: 0; }
+  dd ul { margin: 0; padding-left: 18px; }
+  header dl { grid-template-columns: 124px 1fr; }
+  .story { font-size: 16px; }
+  .command { user-select: all; }
   dt, .muted { color: var(--muted); }
-  #outcome { margin-right: 8px; padding: 3px 16px; border-radius: 8px; background: var(--color); color: #fff; text-transform: uppercase; }
+  #outcome { margin-right: 8px; padding: 3px 16px; border-radius: 8px; background: var(--color); color: var(--card); text-transform: uppercase; }
   #summary { font-size: 17px; }
-  #first-finding { padding: 8px 0; border-top: 1px solid var(--rule); }
+  #first-finding, #meaning { padding: 8px 0; border-top: 1px solid var(--rule); }
   .counts { display: flex; flex-wrap: wrap; justify-content: space-between; gap: 8px 24px; padding-top: 12px; border-top: 1px solid var(--rule); color: var(--muted); }
   .counts b { display: block; color: var(--text); font-size: 21px; }
-  .columns { display: grid; grid-template-columns: repeat(auto-fit, minmax(300px, 1fr)); gap: 16px 32px; align-items: start; }
+  .columns { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(300px, 100%), 1fr)); gap: 16px 32px; align-items: start; }
 
   table { width: 100%; border-collapse: collapse; }
   th { color: var(--muted); font-size: 12px; text-align: left; white-space: nowrap; }
@@ -36,7 +44,7 @@
   tr.unmet, tr.cited { background: var(--tint); }
   .badge { padding: 2px 10px; border-radius: 12px; background: var(--tint); color: var(--color); font-size: 12px; font-weight: 600; }
   h2 .badge { vertical-align: middle; }
-  .unmet .badge { background: var(--color); color: #fff; }
+  .unmet .badge { background: var(--color); color: var(--card); }
   .inapplicable .badge, .badge.inapplicable { border: 1px dashed; font-weight: 400; }
   summary { padding: 6px 0; cursor: pointer; }
   .finding { margin-top: 6px; border-top: 1px solid var(--rule); }
@@ -44,6 +52,7 @@
 
   figure { margin: 8px 0 0; overflow-x: auto; }
   .diagram { max-width: 100%; }
+  .narrow { display: none; flex-wrap: wrap; column-gap: 12px; }
   .chart { min-width: 720px; }
   text { fill: var(--muted); font-size: 11.5px; text-anchor: middle; dominant-baseline: central; }
   text.row { fill: var(--text); font-weight: 600; text-anchor: start; }
@@ -51,18 +60,19 @@
   .grid { stroke: var(--rule); }
   .boundary { stroke: #a9b2bf; stroke-dasharray: 3 3; }
   .bar { fill: var(--blue); }
-  .mark rect, .series, rect.fault-band, rect.quiet-band { fill: var(--fill); stroke: var(--stroke); }
+  .mark rect, .series, rect.fault-band, rect.fault-period, rect.quiet-band { fill: var(--fill); stroke: var(--stroke); }
   .mark text { fill: var(--label, var(--text)); font-size: 11px; }
   .series { stroke-width: 1.6; stroke-linejoin: round; }
-  .neutral { --fill: #f3f5f8; --stroke: #c5ccd6; }
-  .claim { --fill: #dfeafc; --stroke: var(--blue); }
-  .effect { --fill: var(--green); --stroke: var(--green); --label: #fff; }
-  .repeat { --fill: var(--red); --stroke: var(--red); --label: #fff; }
-  .retry { --fill: #fff; --stroke: var(--green); }
-  .fault { --fill: #fbd98a; --stroke: #b97a08; }
+  .neutral { --fill: var(--page); --stroke: #a9b2bf; }
+  .claim { --fill: color-mix(in srgb, var(--blue) 16%, var(--card)); --stroke: var(--blue); }
+  .effect { --fill: var(--green); --stroke: var(--green); --label: var(--card); }
+  .repeat { --fill: var(--red); --stroke: var(--red); --label: var(--card); }
+  .retry { --fill: var(--card); --stroke: var(--green); }
+  .fault { --fill: #fbd98a; --stroke: #b97a08; --label: #1b2430; }
   .citation { --fill: transparent; --stroke: var(--text); stroke-width: 1.5; }
-  .fault-band { --fill: #fdf0d0; --stroke: transparent; }
-  .quiet-band { --fill: #e4f4ea; --stroke: transparent; }
+  .fault-band { --fill: #e8a81c38; --stroke: transparent; }
+  .fault-period { --fill: #d8900a70; --stroke: transparent; }
+  .quiet-band { --fill: #2fa86a22; --stroke: transparent; }
   .attempts { --fill: #235fc440; --stroke: var(--blue); }
   .median { --fill: transparent; --stroke: var(--blue); }
   .p99 { --fill: transparent; --stroke: #b4338a; }
@@ -70,4 +80,26 @@
   .legend { color: var(--muted); font-size: 12px; }
   .legend span { margin-right: 10px; white-space: nowrap; }
   .legend span::before { content: ""; display: inline-block; width: 12px; height: 8px; margin-right: 5px; border: 1.5px solid var(--stroke); border-radius: 3px; background: var(--fill); }
+
+  @media print, (max-width: 860px) {
+    .wide { display: none; }
+    .narrow { display: flex; }
+    main { padding: 0 6px; }
+    header, section { padding: 14px 12px; }
+  }
+  @media (max-width: 560px) {
+    dl, header dl { grid-template-columns: 1fr; gap: 0; }
+    dd { margin-bottom: 6px; }
+    h1 { font-size: 22px; }
+    #requirements tr { display: flex; flex-wrap: wrap; border-bottom: 1px solid var(--rule); }
+    #requirements tr:first-child { display: none; }
+    #requirements td { border: 0; }
+  }
+  @media print {
+    body { background: none; print-color-adjust: exact; }
+    header, section, figure { overflow: visible; }
+    figure, tr { break-inside: avoid; }
+    .narrow figure { max-width: 49%; }
+    .chart { min-width: 0; }
+  }
 </style>

@@ -1,6 +1,7 @@
 @import dev.effectcert.report.html.FindingView
 @import dev.effectcert.report.html.HtmlReport
 @import dev.effectcert.report.text.Formats
+@import dev.effectcert.report.text.VerdictText
 @import dev.effectcert.verdict.Coverage
 @import dev.effectcert.verdict.Outcome
 @import dev.effectcert.verdict.Verdict
@@ -29,18 +30,38 @@
     </dd>
     <dt>Time</dt>
     <dd>
-      ${Formats.formatMillis(verdict.timings().harnessMs())} of harness time and a quiet window of
-      ${Formats.formatMillis(verdict.timings().quietWindowMs())}
+      @if(verdict.coverage().quietWindowObserved())
+        ${Formats.formatMillis(verdict.timings().harnessMs())} of harness time and a quiet window of
+        ${Formats.formatMillis(verdict.timings().quietWindowMs())}
+      @else
+        ${Formats.formatMillis(verdict.timings().totalMs())}, with no quiet window
+      @endif
     </dd>
+    @if(verdict.detectionPower() != null)
+      <dt>Detection power</dt>
+      <dd id="detection-power">${VerdictText.describeDetectionPower(verdict.detectionPower())}</dd>
+    @endif
+    @if(verdict.labStalls() != null)
+      <dt>Lab stalls</dt><dd id="lab-stalls">${VerdictText.describeStalls(verdict.labStalls())}</dd>
+    @endif
   </dl>
+  @if(verdict.outcome() == Outcome.PASS)
+    <dl id="meaning">
+      <dt>The promise</dt><dd>${VerdictText.describePromise(report.run().manifest())}</dd>
+      <dt>The receiver must</dt><dd>${VerdictText.describeReceiverDuty(verdict.guarantee())}</dd>
+      <dt>In this run</dt><dd>${VerdictText.describeRepeats(verdict.coverage())}</dd>
+      @if(report.signature() != null)
+        <dt>Not tested</dt>
+        <dd><ul>@for(String exclusion : report.signature().exclusions())<li>${exclusion}</li>@endfor</ul></dd>
+      @endif
+    </dl>
+  @endif
   @if(!report.sections().isEmpty())
     !{HtmlReport.Section section = report.sections().getFirst();}
     !{FindingView first = section.findings().getFirst();}
     <div id="first-finding">
-      <p>${first.finding().message()} <a href="#${section.result().id().getCode()}">Details</a></p>
-      @if(!first.events().isEmpty())
-        @template.diagram(first.diagram())
-      @endif
+      <p><b>${first.finding().id()}</b> ${first.finding().message()} <a href="#${section.result().id().getCode()}">Details</a></p>
+      @template.story(first, report)
     </div>
   @endif
   @if(report.signature() != null)
@@ -48,10 +69,11 @@
       <div><b>${Formats.formatCount(verdict.counts().hosts())}</b>hosts</div>
       <div><b>${Formats.formatCount(verdict.counts().workflows())}</b>workflows</div>
       <div><b>${Formats.formatCount(verdict.counts().steps())}</b>steps</div>
-      <div><b>${Formats.formatCount(verdict.counts().effects())}</b>effects</div>
+      <div><b>${Formats.formatCount(verdict.counts().effects())}</b>effects (delivery ids)</div>
       <div><b>${Formats.formatCount(verdict.counts().attempts())}</b>attempts</div>
       <div><b>${Formats.formatCount(verdict.counts().provenRaces())}</b>proven races</div>
       <div><b>${Formats.formatCount(verdict.coverage().faults().stream().mapToInt(Coverage.FaultCounts::landed).sum())}</b>faults landed</div>
+      <div><b>${Formats.formatCount(verdict.counts().experiments())}</b>experiments</div>
     </div>
   @endif
 </header>

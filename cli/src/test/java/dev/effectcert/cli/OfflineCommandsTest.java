@@ -82,8 +82,12 @@ class OfflineCommandsTest {
         Path keyFile = directory.resolve("public-key.pem");
         String fingerprint = VerificationKey.load(keyFile).getFingerprint();
 
-        assertThat(runCommand(0, "verify")).contains("runner_blocked", fingerprint, "does not show who signed");
+        assertThat(runCommand(0, "verify"))
+                .startsWith("Signer not authenticated")
+                .contains("runner_blocked", fingerprint, "does not show who signed")
+                .doesNotContain("Verified");
         assertThat(runCommand(0, "verify", "--public-key=" + keyFile))
+                .startsWith("Verified")
                 .contains(fingerprint)
                 .doesNotContain("does not show");
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.UnsupportedVersionException;
@@ -13,6 +14,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statement in {@code certificate.json}. The signature is detached and covers the file's exact bytes, so that
@@ -29,13 +32,11 @@ record Certificate(
         String evidenceDigest,
         Map<String, String> fileDigests,
         List<String> exclusions,
+        Verdict.@Nullable DetectionPower detectionPower,
+        Verdict.@Nullable LabStalls labStalls,
+        @Nullable List<ProgramStarted> programs,
         RunDescription run) {
     static final int FORMAT_VERSION = 1;
-    static final List<String> EXCLUSIONS = List.of(
-            "Effects sent anywhere but to the witness. The engine is assumed to be possibly defective, not malicious.",
-            "Attempts after the final quiet window.",
-            "Interleavings and faults that this seed and profile did not produce.",
-            "Any other build, configuration or declared timings.");
 
     static Certificate create(Verdict verdict, RunDescription run, Map<String, String> fileDigests) {
         return new Certificate(
@@ -45,7 +46,10 @@ record Certificate(
                 verdict.certifying(),
                 verdict.evidenceDigest(),
                 fileDigests,
-                EXCLUSIONS,
+                Exclusions.listExclusions(verdict, run.manifest()),
+                verdict.detectionPower(),
+                verdict.labStalls(),
+                verdict.programs(),
                 run.redactEnvironment());
     }
 
@@ -69,6 +73,9 @@ record Certificate(
         return rulesVersion == verdict.rulesVersion()
                 && outcome == verdict.outcome()
                 && certifying == verdict.certifying()
+                && Objects.equals(detectionPower, verdict.detectionPower())
+                && Objects.equals(labStalls, verdict.labStalls())
+                && Objects.equals(programs, verdict.programs())
                 && (expectedRun.equals(run) || expectedRun.redactEnvironment().equals(run));
     }
 

@@ -52,7 +52,9 @@ public final class RunOutput {
         }
         checkScheduleDigest(evidence, verdict.scheduleDigest());
         VerificationKey publicKey = key.getVerificationKey();
-        HtmlReport.Signature signature = new HtmlReport.Signature(publicKey.getFingerprint(), Certificate.EXCLUSIONS);
+        HtmlReport.Signature signature = new HtmlReport.Signature(
+                publicKey.getFingerprint(),
+                Exclusions.listExclusions(verdict, evidence.getRun().manifest()));
         writeReports(
                 outputDirectory,
                 verdict,

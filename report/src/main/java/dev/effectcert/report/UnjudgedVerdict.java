@@ -68,7 +68,10 @@ public final class UnjudgedVerdict {
                         0,
                         0,
                         List.of(),
-                        0),
+                        0,
+                        0,
+                        false),
+                null,
                 null,
                 null,
                 new Verdict.RunTimings(0, 0, 0));

@@ -77,7 +77,10 @@ class RunOutputTest {
         RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);
 
         assertThat(Files.readString(directory.resolve("report.html")).replaceAll("(<[^>]*>|\\s)+", " "))
-                .contains("Scenarios staged: 1 of 3; inapplicable: 1", "twice 3 0 Inapplicable:", "once 3 0 Not staged")
+                .contains(
+                        "Scenarios staged: 1 of the 3 that this manifest allows; inapplicable: 1",
+                        "twice 3 0 Inapplicable:",
+                        "once 3 0 Not staged")
                 .containsOnlyOnce("Inapplicable:");
     }
 

@@ -15,6 +15,8 @@ import java.util.SortedMap;
  * @param avoidableRepeatCount how many of those steps ran again although their executor had kept its lease
  * @param explainedRepeats the first 100 explained steps; a {@link FindingListener} receives them all
  * @param loadEffectsPerSecond the load's delivered steps, divided by the time from its start to its last completion
+ * @param abandonedStepCount the steps without an effect that the engine reported as abandoned
+ * @param quietWindowObserved whether the run ended with a full quiet window
  */
 public record Coverage(
         SortedMap<Integer, Integer> provenRacesByWidth,
@@ -25,7 +27,9 @@ public record Coverage(
         long explainedRepeatCount,
         long avoidableRepeatCount,
         List<Finding> explainedRepeats,
-        long loadEffectsPerSecond) {
+        long loadEffectsPerSecond,
+        long abandonedStepCount,
+        boolean quietWindowObserved) {
 
     /**
      * The scenarios of one name.
@@ -47,7 +51,7 @@ public record Coverage(
     /**
      * The planned faults of one kind, without those of unused spares.
      *
-     * @param hits those that provably hit a step in flight, which the engine was then seen to deal with
+     * @param hits those that provably hit a step in flight, whose workflow then completed
      */
     public record FaultCounts(Fault.Kind kind, int planned, int landed, int hits) {}
 

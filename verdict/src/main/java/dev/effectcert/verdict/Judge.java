@@ -2,14 +2,17 @@ package dev.effectcert.verdict;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.checker.CheckerSuite;
+import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.result.LabStallCounter;
 import dev.effectcert.verdict.result.ResultTable;
 import dev.effectcert.verdict.text.Summary;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -76,6 +79,15 @@ public final class Judge {
                 coverage,
                 null,
                 LabStallCounter.countStalls(history),
+                listPrograms(history),
                 new Verdict.RunTimings(0, plan.getQuietWindow().toMillis(), 0));
+    }
+
+    private static List<ProgramStarted> listPrograms(RunHistory history) {
+        return history.log().listEvents(ProgramStarted.class).stream()
+                .map(Recorded::event)
+                .distinct()
+                .sorted(Comparator.comparing(ProgramStarted::path).thenComparing(ProgramStarted::digest))
+                .toList();
     }
 }

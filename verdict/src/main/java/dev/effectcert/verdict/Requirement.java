@@ -13,9 +13,9 @@ public enum Requirement {
     SINGLE_EFFECT("No step has a repeat that the guarantee forbids."),
     STABLE_IDENTITY("Logical ids map one to one onto steps, and no delivery id spans two steps."),
     NO_LOST_EFFECT("Every workflow completed, and no effect that the guarantee requires is missing."),
-    CRASH_RECOVERY("Enough crashes hit a step in flight, and the engine dealt with those steps."),
-    PAUSE_RECOVERY("Enough pauses hit a step in flight, and the engine dealt with those steps."),
-    PARTITION_RECOVERY("Enough partitions hit a step in flight, and the engine dealt with those steps."),
+    CRASH_RECOVERY("Enough crashes hit a step in flight, and the workflows of those steps completed."),
+    PAUSE_RECOVERY("Enough pauses hit a step in flight, and the workflows of those steps completed."),
+    PARTITION_RECOVERY("Enough partitions hit a step in flight, and the workflows of those steps completed."),
     PARALLEL_BRANCHES("A branch delivered while its sibling was running, and no step of that workflow ran again."),
     BOUNDED_REDELIVERY("Attempts ended by themselves, within the declared redeliveryHorizon.");
 

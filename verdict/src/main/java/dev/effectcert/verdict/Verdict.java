@@ -3,6 +3,7 @@ package dev.effectcert.verdict;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.UnsupportedVersionException;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param summary one sentence that gives the outcome, the guarantee and the cause
  * @param certifying false if the profile is weaker than {@code certification}
  * @param profile the profile's name
- * @param detectionPower null if the evidence was not judged, or judged by rules before version 3; so is {@code labStalls}
+ * @param detectionPower null if the evidence was not judged, or judged by rules before version 3; so are {@code labStalls} and {@code programs}
+ * @param programs the distinct files that were started as hosts and services, sorted
  */
 public record Verdict(
         int formatVersion,
@@ -41,6 +43,7 @@ public record Verdict(
         Coverage coverage,
         @Nullable DetectionPower detectionPower,
         @Nullable LabStalls labStalls,
+        @Nullable List<ProgramStarted> programs,
         RunTimings timings) {
 
     public static final int FORMAT_VERSION = 1;
@@ -162,6 +165,7 @@ public record Verdict(
                 coverage,
                 detectionPower,
                 labStalls,
+                programs,
                 new RunTimings(totalMs, quietWindowMs, Math.max(0, totalMs - quietWindowMs)));
     }
 

@@ -44,7 +44,8 @@ public final class VerifyCommand implements Callable<Integer> {
                             : "NOT VERIFIED");
             result.problems().forEach(problem -> printLine("  " + problem));
         } else {
-            printVerdict(verdict, result.judgedVerdict());
+            printVerdict(
+                    publicKeyFile == null ? "Signer not authenticated" : "Verified", verdict, result.judgedVerdict());
         }
         VerificationKey key = result.key();
         if (key != null) {
@@ -60,9 +61,9 @@ public final class VerifyCommand implements Callable<Integer> {
         return verdict == null ? ExitCodes.FAIL : ExitCodes.PASS;
     }
 
-    private static void printVerdict(Verdict stored, @Nullable Verdict judged) {
+    private static void printVerdict(String heading, Verdict stored, @Nullable Verdict judged) {
         boolean isReproduced = judged != null && stored.rulesVersion() == judged.rulesVersion();
-        printLine("Verified: the signature and the evidence are intact"
+        printLine(heading + ": the signature and the evidence are intact"
                 + (judged == null
                         ? ". Neither the lab nor this command has judged the evidence."
                         : isReproduced

@@ -3,14 +3,19 @@ package dev.effectcert.report.html;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.LostDispatches;
+import dev.effectcert.report.text.RepeatCause;
+import dev.effectcert.report.text.RepeatDiagnosis;
 import dev.effectcert.report.text.StepDescriber;
 import dev.effectcert.report.text.StepEvent;
+import dev.effectcert.report.text.StepNarrator;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.history.StepHistory;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finding with the history of its step.
@@ -18,20 +23,28 @@ import java.util.stream.IntStream;
  * @param plannedStep empty unless the finding is about one of the engine's steps
  * @param events empty if the report shows no history for the finding
  * @param omittedEventCount the records beyond the limit that keeps the report small
+ * @param story the history in one sentence, or empty
  */
 public record FindingView(
-        Finding finding, String plannedStep, List<StepEvent> events, int omittedEventCount, StepDiagram diagram) {
+        Finding finding,
+        String plannedStep,
+        List<StepEvent> events,
+        int omittedEventCount,
+        StepDiagram diagram,
+        String story,
+        @Nullable RepeatCause cause) {
     private static final int MAX_UNCITED_EVENTS = 120;
     private static final int MAX_LISTED_EFFECTS = 4;
 
     static FindingView createWithoutStep(Finding finding) {
-        return new FindingView(finding, "", List.of(), 0, new StepDiagram(List.of(), Set.of()));
+        return new FindingView(finding, "", List.of(), 0, new StepDiagram(List.of(), Set.of()), "", null);
     }
 
     /** Lists the first attempt of each of the step's first few effects, whose ids a team can find in its own logs. */
     public List<StepEvent> listEffects() {
         return events.stream()
                 .filter(event -> event.kind() == StepEvent.Kind.EFFECT || event.kind() == StepEvent.Kind.REPEAT)
+                .sorted(Comparator.comparing(StepEvent::kind))
                 .limit(MAX_LISTED_EFFECTS)
                 .toList();
     }
@@ -53,6 +66,8 @@ public record FindingView(
                 step == null || step >= plan.getStepCount() ? "" : StepDescriber.describePlan(plan, step),
                 shown,
                 events.size() - shown.size(),
-                new StepDiagram(shown, cited));
+                new StepDiagram(shown, cited),
+                StepNarrator.narrateHistory(plan, events),
+                RepeatDiagnosis.findCause(finding.reason(), plan, events).orElse(null));
     }
 }

@@ -53,7 +53,10 @@ public record HtmlReport(
         try {
             RunCharts charts = new RunCharts(
                     new RunTimeline(evidence),
-                    Duration.ofMillis(verdict.timings().quietWindowMs()));
+                    Duration.ofMillis(
+                            verdict.coverage().quietWindowObserved()
+                                    ? verdict.timings().quietWindowMs()
+                                    : 0));
             return new HtmlReport(verdict, run, commands, createSections(verdict, evidence), charts, signature)
                     .renderPage();
         } catch (RuntimeException e) {

@@ -7,16 +7,17 @@ import dev.effectcert.report.text.Formats;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The layout of the rate and latency plots. They share a time axis, on which the final silence is compressed. */
 public final class RunCharts {
-    public static final int LEFT = 70;
+    public static final int LEFT = 90;
     public static final int RIGHT = 1060;
     public static final int TOP = 26;
     public static final int BOTTOM = 176;
@@ -59,16 +60,11 @@ public final class RunCharts {
         return timeline.listPhases().stream().map(this::createSpan).toList();
     }
 
-    /** Merges overlapping faults, of which a full run has hundreds. */
-    public List<Span> listFaults() {
-        BitSet pixels = new BitSet();
-        timeline.listFaults().stream()
+    /** Maps each kind of fault to its periods. */
+    public SortedMap<String, List<Span>> groupFaults() {
+        return timeline.listFaults().stream()
                 .map(this::createSpan)
-                .forEach(span -> pixels.set(span.x(), span.x() + span.width() + 1));
-        return pixels.stream()
-                .filter(x -> !pixels.get(x - 1))
-                .mapToObj(x -> new Span(x, pixels.nextClearBit(x) - x, "fault active"))
-                .toList();
+                .collect(Collectors.groupingBy(Span::label, TreeMap::new, Collectors.toList()));
     }
 
     public Span getQuietWindow() {

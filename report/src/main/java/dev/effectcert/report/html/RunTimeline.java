@@ -6,10 +6,13 @@ import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.Formats;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,9 +41,11 @@ final class RunTimeline {
 
     record Period(String name, double startSeconds, double endSeconds) {}
 
+    private final Plan plan;
     private final List<EvidenceRecord> records;
 
     RunTimeline(EvidenceSource source) {
+        plan = source.getPlan();
         Map<RecordId, EvidenceRecord> recordsById = new ConcurrentSkipListMap<>();
         source.scanRecords(
                 RecordFilter.selectRecords(new BitSet(), List.of(RunEvent.class, FaultEvent.class)),
@@ -84,14 +89,18 @@ final class RunTimeline {
         return phases;
     }
 
+    /** Names each fault that landed by its kind. */
     List<Period> listFaults() {
         Map<Integer, Period> faults = new TreeMap<>();
         double runEnd = getEndSeconds();
         for (EvidenceRecord record : records) {
             switch (record.event()) {
                 case FaultStarted started ->
-                    faults.put(started.fault(), new Period("fault " + started.fault(), getSeconds(record), runEnd));
+                    faults.put(
+                            started.fault(),
+                            new Period(nameFault(plan.getFaults().get(started.fault())), getSeconds(record), runEnd));
                 case FaultLanded _ -> {}
+                case FaultSkipped skipped -> faults.remove(skipped.fault());
                 case FaultEvent end ->
                     faults.computeIfPresent(
                             end.fault(),
@@ -100,6 +109,10 @@ final class RunTimeline {
             }
         }
         return List.copyOf(faults.values());
+    }
+
+    private static String nameFault(Fault fault) {
+        return (fault.role() == Fault.Role.SERVICES ? "service " : "") + Formats.formatConstant(fault.kind());
     }
 
     private static double getSeconds(EvidenceRecord record) {

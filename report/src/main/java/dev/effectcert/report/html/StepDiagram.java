@@ -23,7 +23,6 @@ public final class StepDiagram {
     public static final int LABEL_WIDTH = 76;
     public static final int COLUMN_WIDTH = 88;
     public static final int ROW_HEIGHT = 32;
-    private static final int COLUMNS_PER_STRIP = 12;
     private static final int HARNESS = -1;
     private static final long COLUMN_SPAN_NS = 20_000_000;
 
@@ -76,14 +75,18 @@ public final class StepDiagram {
 
     public List<String> listRowLabels() {
         return rows.stream()
-                .map(host -> host == HARNESS ? "harness" : "host " + host)
+                .map(host -> switch (host) {
+                    case HARNESS -> "harness";
+                    case StepEvent.SERVICES -> "services";
+                    default -> "host " + host;
+                })
                 .toList();
     }
 
-    public List<Strip> listStrips() {
+    public List<Strip> listStrips(int columnsPerStrip) {
         List<Band> bands = listFaultBands();
         return columns.stream()
-                .gather(Gatherers.windowFixed(COLUMNS_PER_STRIP))
+                .gather(Gatherers.windowFixed(columnsPerStrip))
                 .map(window -> createStrip(window, bands))
                 .toList();
     }
@@ -130,16 +133,20 @@ public final class StepDiagram {
         Integer index = lastColumn.get(row);
         if (index != null
                 && !(event.getEvent() instanceof FaultEvent)
+                && event.kind() != StepEvent.Kind.CLAIM
                 && marks.get(index).event().label().equals(event.label())) {
             Mark mark = marks.get(index);
-            marks.set(index, new Mark(mark.event(), mark.x(), mark.y(), mark.count() + 1, mark.cited() || cited));
+            marks.set(
+                    index,
+                    new Mark(mark.event(), mark.x(), mark.y(), mark.count() + event.count(), mark.cited() || cited));
             return;
         }
         boolean startsColumn = index != null
                 || columns.isEmpty()
                 || !canShareColumn(columns.getLast().event(), event);
         int column = startsColumn ? columns.size() : columns.size() - 1;
-        Mark mark = new Mark(event, LABEL_WIDTH + column * COLUMN_WIDTH + COLUMN_WIDTH / 2, getRowY(row), 1, cited);
+        Mark mark = new Mark(
+                event, LABEL_WIDTH + column * COLUMN_WIDTH + COLUMN_WIDTH / 2, getRowY(row), event.count(), cited);
         if (startsColumn) {
             columns.add(mark);
             lastColumn.clear();
@@ -148,11 +155,11 @@ public final class StepDiagram {
         marks.add(mark);
     }
 
-    /** The hosts of a wide race share columns, so that its diagram fits the page. */
+    /** The hosts of a wide race share columns, so that its diagram fits the page. A column shows one time, so a later win or start gets its own. */
     private static boolean canShareColumn(StepEvent first, StepEvent next) {
         boolean isClose = next.offsetNs() - first.offsetNs() < COLUMN_SPAN_NS;
         return first.label().equals(next.label())
-                ? isClose || next.getEvent() instanceof ClaimEvent
+                ? isClose || (next.getEvent() instanceof ClaimEvent && next.kind() != StepEvent.Kind.CLAIM)
                 : isClose && isExecutorEvent(first) && isExecutorEvent(next);
     }
 

@@ -73,10 +73,11 @@ public final class LostDispatches {
                         .distinct()
                         .sorted()
                         .toList(),
-                StepEvent.Kind.DETAIL,
+                StepEvent.Kind.NEUTRAL,
                 "lost",
                 "%s more dispatches lost the claim, until %s; explain --all lists them"
-                        .formatted(dispatchCount, events.getLast().formatTime()));
+                        .formatted(dispatchCount, events.getLast().formatTime()),
+                dispatchCount);
     }
 
     private static List<Integer> listDispatches(List<StepEvent> events, Class<?> eventType) {

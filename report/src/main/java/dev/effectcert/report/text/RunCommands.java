@@ -2,6 +2,7 @@ package dev.effectcert.report.text;
 
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.verdict.Finding;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,8 +28,15 @@ public record RunCommands(String engine, Path outputDirectory) {
         return formatCommand("run", "--engine", engine, "--profile", profile, "--seed", run.seed());
     }
 
-    public String formatExplain(int step) {
-        return formatCommand("explain", outputDirectory, step);
+    /** A step index alone names a step of the main deployment. */
+    public String formatExplain(Finding finding) {
+        return formatCommand(
+                "explain", outputDirectory, String.valueOf(finding.cell() == null ? finding.step() : finding.id()));
+    }
+
+    /** {@code target} is the id of a finding or of an experiment. */
+    public String formatReplay(String target) {
+        return formatCommand("replay", outputDirectory, target, "--engine", engine);
     }
 
     public String formatVerify() {

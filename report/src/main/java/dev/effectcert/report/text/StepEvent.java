@@ -4,17 +4,31 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.verdict.history.StepHistory;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * One record of a step's history, described for {@code explain} and the report.
  *
  * @param offsetNs the time since the first record of the history
- * @param hosts the hosts that the record is about; empty for the harness or the engine's services
+ * @param hosts the hosts that the record is about, or {@link #SERVICES}; empty for the harness
  * @param label at most about 10 characters, for a diagram
+ * @param count how many events with this label it stands for
  */
 public record StepEvent(
-        StepHistory.Entry entry, long offsetNs, List<Integer> hosts, Kind kind, String label, String description) {
+        StepHistory.Entry entry,
+        long offsetNs,
+        List<Integer> hosts,
+        Kind kind,
+        String label,
+        String description,
+        int count) {
+    /** Stands for the engine's services in {@code hosts}. */
+    public static final int SERVICES = Integer.MAX_VALUE;
+
+    public StepEvent(
+            StepHistory.Entry entry, long offsetNs, List<Integer> hosts, Kind kind, String label, String description) {
+        this(entry, offsetNs, hosts, kind, label, description, 1);
+    }
+
     /** How an event is drawn. */
     public enum Kind {
         /** Listed, but left out of diagrams. */
@@ -36,9 +50,10 @@ public record StepEvent(
     }
 
     public String formatActor() {
-        return hosts.isEmpty()
-                ? "harness"
-                : hosts.stream().map(String::valueOf).collect(Collectors.joining(", ", "host ", ""));
+        if (hosts.contains(SERVICES)) {
+            return "services";
+        }
+        return hosts.isEmpty() ? "harness" : Formats.formatHosts(hosts);
     }
 
     public String formatTime() {

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -147,6 +148,18 @@ public final class CheckerSuite {
                 repeats.getExplainedRepeatCount(),
                 repeats.getAvoidableRepeatCount(),
                 repeats.getExplainedRepeats(),
-                effects.computeLoadRate());
+                effects.computeLoadRate(),
+                countAbandonedSteps(),
+                quietViolations.isEmpty());
+    }
+
+    private long countAbandonedSteps() {
+        return history.log().listEvents(WorkflowCompleted.class).stream()
+                .flatMap(completion -> completion.event().abandonedSteps().stream())
+                .distinct()
+                .filter(step -> step >= 0
+                        && step < plan.getStepCount()
+                        && !history.steps().isDelivered(step))
+                .count();
     }
 }

@@ -25,7 +25,7 @@ public final class FindingCollector {
         if (finding.reason().isPermittedRepeat()) {
             avoidableRepeatCount += finding.reason() == Reason.AVOIDABLE_REPEAT ? 1 : 0;
             if (explainedRepeatCount++ < MAX_EXPLAINED_REPEATS) {
-                explainedRepeats.add(finding);
+                explainedRepeats.add(finding.withId("R" + explainedRepeatCount));
             }
             return;
         }

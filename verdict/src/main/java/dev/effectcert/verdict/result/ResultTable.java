@@ -13,6 +13,7 @@ import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.text.Messages;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -29,6 +30,8 @@ import java.util.stream.Stream;
  * voids, what an abandoned run excuses, and that an unfinished row is never met. The judging thread owns it.
  */
 public final class ResultTable {
+    private static final int MAX_CAUSE_LINES = 40;
+
     /** The reasons that no further record could refute. */
     private static final Set<Reason> PROVEN_BY_PRESENCE = Set.of(
             Reason.REPEATED_EFFECT,
@@ -98,8 +101,19 @@ public final class ResultTable {
                         .formatted(
                                 record.getAgent(),
                                 Messages.formatConstant(phase),
-                                Messages.abbreviateText(record.event().cause())),
+                                abbreviateMiddle(record.event().cause())),
                 record.id());
+    }
+
+    /** The cause ends with a process's log, whose last lines name the error. */
+    private static String abbreviateMiddle(String cause) {
+        List<String> lines =
+                new ArrayList<>(cause.lines().map(Messages::abbreviateText).toList());
+        if (lines.size() > MAX_CAUSE_LINES) {
+            lines.subList(1, lines.size() - MAX_CAUSE_LINES + 2).clear();
+            lines.add(1, "...");
+        }
+        return String.join(" ", lines);
     }
 
     /** Gives {@code check} a consumer for the findings of {@code requirement}, unless that is inapplicable. */
@@ -137,8 +151,26 @@ public final class ResultTable {
         return Objects.requireNonNull(rows.get(requirement));
     }
 
+    /** Numbers the findings by the precedence of their reasons. One that is in several rows has one id. */
     public List<RequirementResult> createResults() {
-        return Stream.of(Requirement.values()).map(this::createResult).toList();
+        List<RequirementResult> results =
+                Stream.of(Requirement.values()).map(this::createResult).toList();
+        List<Finding> findings = results.stream()
+                .flatMap(result -> result.findings().stream())
+                .distinct()
+                .sorted(Comparator.comparing(Finding::reason))
+                .toList();
+        return results.stream()
+                .map(result -> new RequirementResult(
+                        result.id(),
+                        result.status(),
+                        result.reason(),
+                        result.message(),
+                        result.findingCount(),
+                        result.findings().stream()
+                                .map(finding -> finding.withId("F" + (findings.indexOf(finding) + 1)))
+                                .toList()))
+                .toList();
     }
 
     private RequirementResult createResult(Requirement requirement) {

@@ -1,0 +1,40 @@
+package dev.effectcert.report;
+
+import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+
+/** States what a certificate does not cover. */
+final class Exclusions {
+    private Exclusions() {}
+
+    /** Lists what is particular to this run first. */
+    static List<String> listExclusions(Verdict verdict, Manifest manifest) {
+        List<String> exclusions = new ArrayList<>();
+        if (verdict.counts().experiments() == 0) {
+            exclusions.add("Faults at each of the engine's own messages: no experiment landed in this run.");
+        }
+        if (manifest.timings().takeoverTimeout() == null) {
+            exclusions.add("An owner that resumes after a takeover: the manifest declares no takeoverTimeout.");
+        }
+        if (manifest.services().isEmpty()) {
+            exclusions.add("Faults of a store or of the links to it: the manifest declares no service.");
+        }
+        if (!manifest.capabilities().contains(Capability.PARALLEL_BRANCHES)) {
+            exclusions.add("Parallel branches: the manifest does not declare them.");
+        }
+        if (!manifest.capabilities().contains(Capability.PEER_LINKS)) {
+            exclusions.add("Faults of links between hosts: the manifest does not declare any.");
+        }
+        exclusions.addAll(List.of(
+                "Effects sent anywhere but to the witness. The engine is assumed to be possibly defective, not malicious.",
+                verdict.coverage().quietWindowObserved()
+                        ? "Attempts after the final quiet window."
+                        : "Attempts after the run, which had no quiet window.",
+                "Interleavings and faults that this seed and profile did not produce.",
+                "Any other build, configuration or declared timings."));
+        return exclusions;
+    }
+}

@@ -1,0 +1,142 @@
+package dev.effectcert.report.text;
+
+import static dev.effectcert.report.text.Formats.formatConstant;
+import static dev.effectcert.report.text.Formats.formatNanos;
+import static dev.effectcert.report.text.Formats.quoteText;
+
+import dev.effectcert.evidence.event.FaultEvent;
+import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
+import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.report.text.StepEvent.Kind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Describes the records of faults, hosts and services in one history, in order. */
+final class FaultDescriber {
+    private static final List<Integer> SERVICES = List.of(StepEvent.SERVICES);
+
+    private final Plan plan;
+    private final Map<Integer, List<Integer>> hostsByFault = new HashMap<>();
+
+    FaultDescriber(Plan plan) {
+        this.plan = plan;
+    }
+
+    EventText describeFault(FaultEvent event) {
+        if (event instanceof FaultStarted started) {
+            hostsByFault.put(
+                    event.fault(), started.targets().stream().map(Sender::host).toList());
+        }
+        Fault fault = plan.getFaults().get(event.fault());
+        List<Integer> hosts =
+                fault.role() == Fault.Role.SERVICES ? SERVICES : hostsByFault.getOrDefault(event.fault(), List.of());
+        String name = formatFault(fault);
+        return switch (event) {
+            case FaultStarted _ -> new EventText(hosts, Kind.FAULT, formatConstant(fault.kind()), name + " started");
+            case FaultLanded _ -> new EventText(hosts, Kind.DETAIL, "landed", name + " was confirmed");
+            case FaultHealed _ -> new EventText(hosts, Kind.FAULT, "healed", name + " was healed");
+            case FaultSkipped skipped ->
+                new EventText(
+                        hosts, Kind.NEUTRAL, "no fault", name + " was skipped: " + formatConstant(skipped.reason()));
+        };
+    }
+
+    static EventText describeHost(HostEvent event) {
+        return switch (event) {
+            case HostStarting(Sender sender) ->
+                new EventText(sender, Kind.DETAIL, "starting", "incarnation " + sender.incarnation() + " is starting");
+            case HostReady(Sender sender) ->
+                new EventText(sender, Kind.NEUTRAL, "ready", "incarnation " + sender.incarnation() + " is ready");
+            case HostExited exit ->
+                new EventText(
+                        exit.sender(),
+                        Kind.FAULT,
+                        "exit",
+                        "exited with code " + exit.exitCode() + (exit.requested() ? "" : " by itself"));
+            case HostStalled stall ->
+                new EventText(
+                        stall.sender(),
+                        Kind.FAULT,
+                        "stall",
+                        "answered no health check for " + formatNanos(stall.durationNs()));
+            case ServiceDelayed delay ->
+                new EventText(
+                        delay.sender(),
+                        Kind.FAULT,
+                        "slow service",
+                        "waited for a service for " + formatNanos(delay.durationNs()));
+            case StatusDelayed delay ->
+                new EventText(
+                        delay.sender(),
+                        Kind.FAULT,
+                        "slow status",
+                        "took " + formatNanos(delay.durationNs()) + " to answer a status request");
+            case RequestsProfiled profile ->
+                new EventText(profile.sender(), Kind.DETAIL, "profile", "its requests were timed under no fault");
+            case ConnectionClosed closed ->
+                new EventText(
+                        closed.sender(),
+                        Kind.FAULT,
+                        "closed",
+                        "a service or a peer closed "
+                                + (closed.requestPending()
+                                        ? "a connection with an unanswered request"
+                                        : "an idle connection"));
+            case ConnectionsReset reset ->
+                new EventText(
+                        reset.sender(),
+                        Kind.FAULT,
+                        "reset",
+                        "the harness reset " + reset.connectionCount() + " of its connections");
+            case MessageHeld held ->
+                new EventText(
+                        held.sender(),
+                        Kind.FAULT,
+                        "released",
+                        "the harness had held %s %s for %s"
+                                .formatted(
+                                        held.fromHost() ? "the request" : "the reply to",
+                                        quoteText(held.shape()),
+                                        formatNanos(held.durationNs())));
+            case ServiceExited exit ->
+                new EventText(
+                        SERVICES,
+                        Kind.FAULT,
+                        "exit",
+                        "service " + exit.service() + " exited with code " + exit.exitCode());
+            case ServiceStarting start ->
+                new EventText(SERVICES, Kind.DETAIL, "starting", "service " + start.service() + " is starting");
+            case ServiceReady ready ->
+                new EventText(SERVICES, Kind.NEUTRAL, "ready", "service " + ready.service() + " is ready");
+        };
+    }
+
+    static String formatFault(Fault fault) {
+        Partition partition = fault.partition();
+        String links = partition == null
+                ? ""
+                : ", " + formatConstant(partition.target()) + ", " + formatConstant(partition.direction());
+        return "fault " + fault.id() + " (" + formatConstant(fault.kind()) + links + ")";
+    }
+}
