@@ -5,8 +5,10 @@ import dev.effectcert.agent.api.AgentEndpoints.AssignRequest;
 import dev.effectcert.agent.api.AgentEndpoints.Caller;
 import dev.effectcert.agent.api.AgentEndpoints.LogSizes;
 import dev.effectcert.agent.api.AgentEndpoints.Seals;
+import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.experiment.run.Assignment;
 import dev.effectcert.proxy.TunnelServer;
+import dev.effectcert.supervisor.Machine;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.transport.Address;
@@ -20,20 +22,31 @@ import io.vertx.core.Vertx;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An agent daemon. It serves coordinators and the tunnels of other agents on one address, for any number of runs. */
 public final class AgentServer implements AutoCloseable {
     private final Credentials credentials;
     private final Path dataDirectory;
     private final Isolation isolation;
+    private final int maxCellsPerRun;
     private final JsonServer server;
     private final JsonClient client;
     private final TunnelServer tunnels;
     private final RunTable runs = new RunTable();
 
     /** Each run gets a subdirectory of {@code dataDirectory}. The server and the tunnels run on {@code vertx}. */
-    public AgentServer(Vertx vertx, Credentials credentials, Address address, Path dataDirectory, Isolation isolation) {
+    public AgentServer(
+            Vertx vertx,
+            Credentials credentials,
+            Address address,
+            Path dataDirectory,
+            Isolation isolation,
+            @Nullable Integer maxCellsPerRun) {
+        this.maxCellsPerRun = Objects.requireNonNullElse(
+                maxCellsPerRun, CellCapacity.chooseMaxCellCount(Machine.CURRENT.getCoreCount()));
         this.isolation = isolation;
         this.credentials = credentials;
         this.dataDirectory = dataDirectory;
@@ -131,7 +144,7 @@ public final class AgentServer implements AutoCloseable {
             throw new HttpStatusException(
                     422, "buildDirectory " + assignment.buildDirectory() + " is not a directory on this agent");
         }
-        return new RunSession(assignment, runDirectory, isolation, credentials, client);
+        return new RunSession(assignment, runDirectory, isolation, maxCellsPerRun, credentials, client);
     }
 
     /** A run from before this agent's restart has no session and no processes, but still has its logs. */

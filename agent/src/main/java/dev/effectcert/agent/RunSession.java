@@ -76,6 +76,7 @@ final class RunSession implements AutoCloseable {
             Assignment assignment,
             Path runDirectory,
             Isolation isolation,
+            int maxCellCount,
             Credentials credentials,
             JsonClient tunnelClient) {
         RunDescription run = assignment.run();
@@ -93,7 +94,10 @@ final class RunSession implements AutoCloseable {
                 .filter(group -> assignment.ownsGroup(group.index()))
                 .mapToInt(HostGroup::hostCount)
                 .sum();
-        sandbox = directory.openSandbox(isolation, Path.of(assignment.buildDirectory()), run.manifest(), hostCount);
+        // The default limits for one host suffice for the idle hosts and the services of a cell.
+        int cellCount = run.hasCells() ? maxCellCount : 0;
+        sandbox = directory.openSandbox(
+                isolation, Path.of(assignment.buildDirectory()), run.manifest(), hostCount + cellCount);
         gateway = HttpGateway.start(
                 new GatewayConfig(
                         run,

@@ -85,7 +85,7 @@ class AgentServerTest {
 
     private void startAgent() {
         AgentServer server = new AgentServer(
-                serverVertx, credentials, Address.ofLoopback(0), root.resolve("agent"), Isolation.DISABLED);
+                serverVertx, credentials, Address.ofLoopback(0), root.resolve("agent"), Isolation.DISABLED, null);
         resources.add(server);
         address = server.start();
     }

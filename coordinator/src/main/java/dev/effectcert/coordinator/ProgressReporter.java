@@ -25,9 +25,9 @@ final class ProgressReporter {
     void reportPhase(Phase phase, List<Progress> agents, @Nullable Duration quietRemaining) {
         totals = agents.stream()
                 .map(Progress::counts)
-                .reduce(ProgressReporter::addCounts)
+                .reduce(Progress.Counts::addCounts)
                 .orElseThrow();
-        listener.accept(new RunProgress(Json.MAPPER.convertValue(phase, String.class), totals, quietRemaining, null));
+        listener.accept(new RunProgress(selectStage(phase), totals, quietRemaining, null));
         effectListener.accept(phase, totals.effects());
     }
 
@@ -39,12 +39,10 @@ final class ProgressReporter {
         listener.accept(new RunProgress("reporting", totals, null, outcome));
     }
 
-    private static Progress.Counts addCounts(Progress.Counts left, Progress.Counts right) {
-        return new Progress.Counts(
-                left.readyHosts() + right.readyHosts(),
-                left.effects() + right.effects(),
-                left.provenRaces() + right.provenRaces(),
-                left.landedFaults() + right.landedFaults(),
-                left.completedWorkflows() + right.completedWorkflows());
+    /** The healing phase lasts until the experiments have ended. */
+    private String selectStage(Phase phase) {
+        return phase == Phase.HEALING && totals.experiments() != null
+                ? "experiments"
+                : Json.MAPPER.convertValue(phase, String.class);
     }
 }

@@ -3,6 +3,8 @@ package dev.effectcert.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.CellEvent.CellStopped;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.AbortedRequest;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
@@ -88,6 +90,19 @@ class QuietTrackerTest {
                 Arguments.of(new ServiceExited("store", 1), new ServiceReady("store")),
                 Arguments.of(new FaultStarted(1, List.of(HOST)), new FaultHealed(1)),
                 Arguments.of(new FaultStarted(1, List.of(HOST)), new FaultSkipped(1, SkipReason.NOT_CONFIRMED)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInterruptions")
+    void shouldAccrueNothingDuringInterruptionOfCellUntilItIsStopped(Event start) {
+        tracker.observeEvent(new InCell(4, start), 100);
+        List.of(new HostReady(HOST), new ServiceReady("store"), new FaultHealed(1), new CellStopped("cause"))
+                .forEach(end -> tracker.observeEvent(new InCell(5, end), 150));
+        assertThat(tracker.getAccruedNs(200)).isZero();
+
+        tracker.observeEvent(new InCell(4, new CellStopped("cause")), 300);
+        tracker.observeEvent(new InCell(4, GatewayFixture.createAttempt("a")), 320);
+        assertThat(tracker.getAccruedNs(350)).isEqualTo(30);
     }
 
     @ParameterizedTest

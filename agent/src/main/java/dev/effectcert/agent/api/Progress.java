@@ -29,8 +29,42 @@ public record Progress(
      *
      * @param effects steps with at least one attempt through this agent
      * @param provenRaces an estimate
+     * @param experiments null for a run without cells
      */
-    public record Counts(int readyHosts, long effects, int provenRaces, int landedFaults, int completedWorkflows) {}
+    public record Counts(
+            int readyHosts,
+            long effects,
+            int provenRaces,
+            int landedFaults,
+            int completedWorkflows,
+            @Nullable ExperimentCounts experiments) {
+        public Counts(int readyHosts, long effects, int provenRaces, int landedFaults, int completedWorkflows) {
+            this(readyHosts, effects, provenRaces, landedFaults, completedWorkflows, null);
+        }
+
+        public Counts addCounts(Counts other) {
+            return new Counts(
+                    readyHosts + other.readyHosts,
+                    effects + other.effects,
+                    provenRaces + other.provenRaces,
+                    landedFaults + other.landedFaults,
+                    completedWorkflows + other.completedWorkflows,
+                    experiments == null || other.experiments == null ? null : experiments.addCounts(other.experiments));
+        }
+    }
+
+    /**
+     * The progress of the experiments.
+     *
+     * @param planned grows as traces end and faults reveal points
+     * @param retries attempts that did not land, or that noise touched
+     */
+    public record ExperimentCounts(int finished, int planned, int retries, int cells) {
+        ExperimentCounts addCounts(ExperimentCounts other) {
+            return new ExperimentCounts(
+                    finished + other.finished, planned + other.planned, retries + other.retries, cells + other.cells);
+        }
+    }
 
     public record Failure(Kind kind, String message) {
         public enum Kind {

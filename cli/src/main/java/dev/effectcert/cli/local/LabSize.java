@@ -1,6 +1,7 @@
 package dev.effectcert.cli.local;
 
 import dev.effectcert.coordinator.RunSizes;
+import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.config.FieldChecks;
 import java.util.Objects;
@@ -10,10 +11,23 @@ import org.jspecify.annotations.Nullable;
  * The size of a local lab.
  *
  * @param isSmall whether the run is so short that JVM start-up costs more than peak throughput gains
+ * @param maxCellCount over all agents
  */
-public record LabSize(int shardCount, int agentCount, int laneCount, boolean isSmall) {
+public record LabSize(int shardCount, int agentCount, int laneCount, boolean isSmall, int maxCellCount) {
 
     public static final int MAX_SHARDS = 16;
+    private static final int MAX_CELLS = 1000;
+
+    /** Allows each agent one cell. */
+    public LabSize(int shardCount, int agentCount, int laneCount, boolean isSmall) {
+        this(shardCount, agentCount, laneCount, isSmall, agentCount);
+    }
+
+    public LabSize withMaxCellCount(int requestedCount) {
+        new FieldChecks("the command line")
+                .requireRange("--cells (at least one for each agent)", requestedCount, agentCount, MAX_CELLS);
+        return new LabSize(shardCount, agentCount, laneCount, isSmall, requestedCount);
+    }
 
     /** Returns the size for {@code plan} on {@code coreCount} cores, with the requested counts where given. */
     public static LabSize chooseSize(
@@ -29,6 +43,11 @@ public record LabSize(int shardCount, int agentCount, int laneCount, boolean isS
                 1,
                 plan.getGroups().size());
         int laneCount = RunSizes.chooseLaneCount(plan.getStepCount(), coreCount / agentCount);
-        return new LabSize(shardCount, agentCount, laneCount, isSmall);
+        return new LabSize(
+                shardCount,
+                agentCount,
+                laneCount,
+                isSmall,
+                Math.max(agentCount, CellCapacity.chooseMaxCellCount(coreCount)));
     }
 }

@@ -39,7 +39,8 @@ public final class LocalLab implements AutoCloseable {
                 .toList();
         List<NodeConfig.Agent> agents = IntStream.range(0, size.agentCount())
                 .mapToObj(index -> "agent-" + index)
-                .map(name -> new NodeConfig.Agent(name, reserveAddress(), name, null, null))
+                .map(name -> new NodeConfig.Agent(
+                        name, reserveAddress(), name, null, null, size.maxCellCount() / size.agentCount()))
                 .toList();
         lab = new LabFile(
                 directory.toAbsolutePath().resolve("lab.yaml"),

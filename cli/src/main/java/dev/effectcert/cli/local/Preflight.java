@@ -2,8 +2,10 @@ package dev.effectcert.cli.local;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.effectcert.cli.EnvironmentException;
+import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.plan.Profile;
+import dev.effectcert.supervisor.Machine;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -36,22 +38,30 @@ final class Preflight {
             existing = Objects.requireNonNull(existing.getParent());
         }
         UnixOperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
-        // The bean's total reflects a container's limit, but its free size leaves out reclaimable page cache.
+
         return new Resources(
-                Math.min(readAvailableMemory(), system.getTotalMemorySize()),
+                Machine.CURRENT.measureAvailableBytes(),
                 Files.getFileStore(existing).getUsableSpace(),
                 system.getMaxFileDescriptorCount());
     }
 
     static void checkResources(Profile profile, LabSize size, Resources available) {
         int processCount = size.shardCount() * LabConfig.WITNESSES_PER_SHARD + size.agentCount() + 1;
-        long memoryBytes = profile.hosts() * MEMORY_BYTES_PER_HOST + processCount * MEMORY_BYTES_PER_HARNESS_PROCESS;
+        int cellCount = profile.findExperiments().isPresent() ? size.agentCount() : 0;
+        long memoryBytes = cellCount * CellCapacity.MIN_BYTES_PER_CELL
+                + profile.hosts() * MEMORY_BYTES_PER_HOST
+                + processCount * MEMORY_BYTES_PER_HARNESS_PROCESS;
         long diskBytes = BASE_DISK_BYTES + profile.steps() * DISK_BYTES_PER_STEP;
         long fileDescriptors = BASE_FILE_DESCRIPTORS + profile.hosts() * FILE_DESCRIPTORS_PER_HOST / size.agentCount();
         List<String> problems = new ArrayList<>();
         if (available.memoryBytes() < memoryBytes) {
-            problems.add("memory: %s hosts and %s harness processes need %s MiB, but %s MiB is available"
-                    .formatted(profile.hosts(), processCount, memoryBytes / MIB, available.memoryBytes() / MIB));
+            problems.add("memory: %s hosts%s and %s harness processes need %s MiB, but %s MiB is available"
+                    .formatted(
+                            profile.hosts(),
+                            cellCount > 0 ? ", one cell on each agent" : "",
+                            processCount,
+                            memoryBytes / MIB,
+                            available.memoryBytes() / MIB));
         }
         if (available.diskBytes() < diskBytes) {
             problems.add("disk: %s effects need %s MiB, but the file system of --output has %s MiB free"
@@ -68,13 +78,5 @@ final class Preflight {
                             size.isSmall() ? "" : "; --profile quick needs far less",
                             String.join("\n  ", problems)));
         }
-    }
-
-    private static long readAvailableMemory() throws IOException {
-        return Files.readAllLines(Path.of("/proc/meminfo")).stream()
-                .filter(line -> line.startsWith("MemAvailable:"))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
-                .findFirst()
-                .orElseThrow();
     }
 }

@@ -46,6 +46,13 @@ public final class RunCommand implements Callable<Integer> {
     Integer agentCount;
 
     @Option(
+            names = "--cells",
+            paramLabel = "N",
+            description = "The most cells on which experiments run. Default: 4 for each core, as memory allows.")
+    @Nullable
+    Integer maxCellCount;
+
+    @Option(
             names = "--signing-key",
             paramLabel = "FILE",
             description = "The key that signs the certificate; created if missing. Default: a new key for this run.")
@@ -56,6 +63,9 @@ public final class RunCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Plan plan = options.createPlan();
         LabSize size = LabSize.chooseSize(plan, Runtime.getRuntime().availableProcessors(), shardCount, agentCount);
+        if (maxCellCount != null) {
+            size = size.withMaxCellCount(maxCellCount);
+        }
         String runId = RunIds.generateId();
         Path directory =
                 Objects.requireNonNullElse(requestedDirectory, OutputDirectories.DEFAULT_PARENT.resolve(runId));

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Prints a run's progress: one redrawn line for each stage on a terminal, and periodic lines elsewhere. */
 public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseable {
@@ -84,13 +85,25 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
         return progress.quietRemaining() == null ? LOG_INTERVAL : QUIET_LOG_INTERVAL;
     }
 
+    private static String formatExperiments(Progress.@Nullable ExperimentCounts counts) {
+        return counts == null
+                ? ""
+                : String.format(
+                        Locale.ROOT,
+                        "  experiments %,d/%,d (%,d retries, %,d cells)",
+                        counts.finished(),
+                        counts.planned(),
+                        counts.retries(),
+                        counts.cells());
+    }
+
     private String formatLine(RunProgress progress, long nowNs) {
         Progress.Counts counts = progress.counts();
         Duration quietRemaining = progress.quietRemaining();
         long effectsPerSecond = Math.round((counts.effects() - lastEffectCount) * 1e9 / (nowNs - lastPrintNs));
         return String.format(
                 Locale.ROOT,
-                "%6.1fs %-10s  hosts %d/%d  effects %,d/%,d (%,d/s)  proven races %,d  faults %,d%s",
+                "%6.1fs %-10s  hosts %d/%d  effects %,d/%,d (%,d/s)  proven races %,d  faults %,d%s%s",
                 (nowNs - startNs) / 1e9,
                 progress.stage(),
                 counts.readyHosts(),
@@ -101,6 +114,7 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
                 effectsPerSecond,
                 counts.provenRaces(),
                 counts.landedFaults(),
+                formatExperiments(counts.experiments()),
                 quietRemaining == null ? "" : "  " + Math.ceilDiv(quietRemaining.toMillis(), 1000) + " s left");
     }
 }

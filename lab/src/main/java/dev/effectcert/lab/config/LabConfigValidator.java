@@ -78,6 +78,10 @@ final class LabConfigValidator {
             } else if (node instanceof NodeConfig.Agent agent) {
                 checks.require(agent.maxHosts() == null || agent.maxHosts() > 0, path + "maxHosts", "must be positive");
                 checks.require(agent.maxRuns() == null || agent.maxRuns() > 0, path + "maxRuns", "must be positive");
+                checks.require(
+                        agent.maxCellsPerRun() == null || agent.maxCellsPerRun() > 0,
+                        path + "maxCellsPerRun",
+                        "must be positive");
             }
         }
     }

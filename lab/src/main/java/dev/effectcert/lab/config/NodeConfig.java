@@ -16,13 +16,15 @@ public sealed interface NodeConfig {
 
     record Witness(String name, Address address, String dataDirectory) implements NodeConfig {}
 
-    /** A null {@code maxHosts} or {@code maxRuns} is derived from the machine's cores and memory. */
+    /** A null maximum is derived from the machine's cores and memory. */
     record Agent(
             String name,
             Address address,
             String dataDirectory,
             @Nullable Integer maxHosts,
-            @Nullable Integer maxRuns) implements NodeConfig {}
+            @Nullable Integer maxRuns,
+            @Nullable Integer maxCellsPerRun)
+            implements NodeConfig {}
 
     /** Teams connect to {@code apiAddress}. */
     record Coordinator(String name, Address address, Address apiAddress, String dataDirectory) implements NodeConfig {}

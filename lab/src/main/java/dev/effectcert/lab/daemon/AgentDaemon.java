@@ -43,8 +43,8 @@ public final class AgentDaemon {
         try (ArchiveStore archives =
                         new ArchiveStore(vertx, credentials, lab.config().listRegistryMembers());
                 RunDirectories runs = new RunDirectories(directory, archives);
-                AgentServer server =
-                        new AgentServer(vertx, credentials, node.address(), runs.getRunsDirectory(), isolation);
+                AgentServer server = new AgentServer(
+                        vertx, credentials, node.address(), runs.getRunsDirectory(), isolation, node.maxCellsPerRun());
                 DiskMonitor disk =
                         new DiskMonitor(directory, lab.config().limits().outageTimeout(), server::failRuns)) {
             runs.addRoutes(server.getServer());

@@ -85,6 +85,11 @@ final class NamespaceSandbox implements Sandbox {
     }
 
     @Override
+    public double getUsageShare() {
+        return monitor.getUsageShare();
+    }
+
+    @Override
     public Map<String, String> createBaseEnvironment() {
         Map<String, String> environment = ProcessSpec.createBaseEnvironment();
         environment.putAll(Map.of("HOME", "/tmp", "TMPDIR", "/tmp", "USER", "engine", "LOGNAME", "engine"));

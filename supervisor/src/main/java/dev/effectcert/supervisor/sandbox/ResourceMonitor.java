@@ -2,6 +2,8 @@ package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +18,7 @@ final class ResourceMonitor {
     private static final int THREAD_COUNT = 3;
 
     private final List<Gauge> gauges;
+    private final Map<String, Double> usageSharesByLimit = new ConcurrentHashMap<>();
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
             THREAD_COUNT, Thread.ofPlatform().daemon().name("resource-monitor").factory());
 
@@ -56,10 +59,15 @@ final class ResourceMonitor {
         executor.shutdown();
     }
 
-    private static void checkGauge(
+    double getUsageShare() {
+        return usageSharesByLimit.values().stream().reduce(0.0, Math::max);
+    }
+
+    private void checkGauge(
             Gauge gauge, Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {
         try {
             long usage = gauge.usage().getAsLong();
+            usageSharesByLimit.put(gauge.limitName(), (double) usage / gauge.limit());
             if (usage > gauge.limit()) {
                 limitHandler.accept(new LimitExceeded(
                         gauge.limitName(),

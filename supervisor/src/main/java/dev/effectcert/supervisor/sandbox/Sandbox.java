@@ -43,6 +43,11 @@ public interface Sandbox extends AutoCloseable {
     /** Measures resource usage until the sandbox is closed. The handlers are called on the measuring threads. */
     default void startMonitor(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {}
 
+    /** Returns the largest share of a resource limit that was in use at its last measurement. */
+    default double getUsageShare() {
+        return 0;
+    }
+
     /** Kills every process in the sandbox. Idempotent. */
     @Override
     default void close() {}

@@ -1,0 +1,87 @@
+package dev.effectcert.experiment.cell;
+
+import dev.effectcert.supervisor.Machine;
+import java.util.function.DoubleSupplier;
+
+/**
+ * Decides how many cells one run may have on this agent, and how many may work at once. Neither changes which
+ * experiments run. Confined to the thread of its {@link CellPool}, except for {@link #noteMainDeploymentIdle}.
+ */
+public final class CellCapacity {
+    /** What the lightest engines need for three hosts and a service. */
+    public static final long MIN_BYTES_PER_CELL = 256 << 20;
+
+    // Cells mostly wait for leases to expire.
+    private static final int DEFAULT_CELLS_PER_CORE = 4;
+    private static final int DEFAULT_MAX_CELLS = 256;
+    // A starting cell keeps about one core busy for each of its processes.
+    private static final int CORES_PER_STARTING_CELL = 4;
+    // Its usage cannot be measured yet, so it is charged that of a heavy engine.
+    private static final long BYTES_PER_STARTING_CELL = 512 << 20;
+    // Scheduling delays, which are noise for every deployment, grow quickly above this.
+    private static final double MAX_PROCESSOR_LOAD = 0.6;
+    // The rest is left for the main deployment's load, and for the growth of the cells themselves.
+    private static final double MAX_MEMORY_SHARE = 0.5;
+    private static final double MAX_SANDBOX_USAGE = 0.5;
+
+    private final int maxCellCount;
+    private final Machine machine;
+    private final DoubleSupplier sandboxUsage;
+    private long reservedBytes;
+    private volatile boolean isMainDeploymentIdle;
+
+    /** {@code sandboxUsage} gives the largest share of any resource limit that the run's processes use. */
+    public CellCapacity(int maxCellCount, Machine machine, DoubleSupplier sandboxUsage) {
+        this.maxCellCount = maxCellCount;
+        this.machine = machine;
+        this.sandboxUsage = sandboxUsage;
+    }
+
+    public static int chooseMaxCellCount(int coreCount) {
+        return Math.min(DEFAULT_CELLS_PER_CORE * coreCount, DEFAULT_MAX_CELLS);
+    }
+
+    int getMaxCellCount() {
+        return maxCellCount;
+    }
+
+    /** From now on some cells work however busy the machine is, since waiting would help no other phase. */
+    void noteMainDeploymentIdle() {
+        isMainDeploymentIdle = true;
+    }
+
+    /**
+     * Fixes the memory that cells must leave available.
+     *
+     * @throws IllegalStateException if not even one cell fits
+     */
+    void reserveMemory() {
+        long availableBytes = machine.measureAvailableBytes();
+        if (availableBytes < MIN_BYTES_PER_CELL) {
+            throw new IllegalStateException(
+                    "no cell fits this machine: one needs at least %d MiB of memory, but %d MiB is available"
+                            .formatted(MIN_BYTES_PER_CELL >> 20, availableBytes >> 20));
+        }
+        reservedBytes = (long) (availableBytes * (1 - MAX_MEMORY_SHARE));
+    }
+
+    /** Returns how many cells may be busy until the next call. */
+    int computeBusyLimit(int busyCount) {
+        int floor = isMainDeploymentIdle ? machine.getCoreCount() : 0;
+        return Math.max(
+                floor, machine.measureProcessorLoad() < MAX_PROCESSOR_LOAD ? busyCount + getMaxStartingCount() : 0);
+    }
+
+    /** Returns whether a cell may join {@code liveCount} others, of which {@code startingCount} are not ready yet. */
+    boolean admitsCell(int liveCount, int startingCount) {
+
+        return liveCount < maxCellCount
+                && startingCount < getMaxStartingCount()
+                && machine.measureAvailableBytes() - (startingCount + 1) * BYTES_PER_STARTING_CELL > reservedBytes
+                && sandboxUsage.getAsDouble() < MAX_SANDBOX_USAGE;
+    }
+
+    private int getMaxStartingCount() {
+        return Math.max(1, machine.getCoreCount() / CORES_PER_STARTING_CELL);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.effectcert.experiment.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+class CellCapacityTest {
+    private final FakeMachine machine = new FakeMachine();
+    private double sandboxUsage;
+    private final CellCapacity capacity = new CellCapacity(20, machine, () -> sandboxUsage);
+
+    @Test
+    void shouldRefuseMachineThatFitsNoCell() {
+        machine.availableMib = 100;
+
+        assertThatThrownBy(capacity::reserveMemory)
+                .hasMessage(
+                        "no cell fits this machine: one needs at least 256 MiB of memory, but 100 MiB is available");
+    }
+
+    @Test
+    void shouldLeaveHalfOfTheAvailableMemory() {
+        capacity.reserveMemory();
+
+        machine.availableMib = 32_600;
+        assertThat(capacity.admitsCell(10, 0)).isTrue();
+        assertThat(capacity.admitsCell(10, 1)).isFalse();
+    }
+
+    @Test
+    void shouldLeaveHalfOfEverySandboxLimit() {
+        assertThat(capacity.admitsCell(10, 0)).isTrue();
+        sandboxUsage = 0.5;
+        assertThat(capacity.admitsCell(10, 0)).isFalse();
+    }
+
+    @Test
+    void shouldLimitCellsAndConcurrentStarts() {
+        assertThat(capacity.admitsCell(19, 3)).isTrue();
+        assertThat(capacity.admitsCell(19, 4)).isFalse();
+        assertThat(capacity.admitsCell(20, 0)).isFalse();
+    }
+
+    @Test
+    void shouldYieldBusyProcessorsToMainDeployment() {
+        assertThat(capacity.computeBusyLimit(10)).isEqualTo(14);
+        machine.processorLoad = 0.9;
+        assertThat(capacity.computeBusyLimit(10)).isZero();
+        capacity.noteMainDeploymentIdle();
+        assertThat(capacity.computeBusyLimit(10)).isEqualTo(16);
+    }
+}
