@@ -136,7 +136,8 @@ final class Connection {
 
         @Override
         public void onInputEnded(boolean isClosed) {
-            reportClose(fromClient ? CloseCause.CLIENT : CloseCause.SERVER);
+            CloseCause serverCause = framer.isCloseAnnounced() ? CloseCause.ANNOUNCED : CloseCause.SERVER;
+            reportClose(fromClient ? CloseCause.CLIENT : serverCause);
             // A client that has only shut down its output may still wait for a reply.
             if (isClosed || !fromClient) {
                 framer.endRequests();

@@ -16,6 +16,8 @@ public interface ConnectionObserver extends RequestListener {
         CLIENT,
         /** The server sent end of file or a reset. */
         SERVER,
+        /** The server closed an idle connection as its protocol had announced, for example after {@code QUIT}. */
+        ANNOUNCED,
         /** The server could not be reached. */
         REFUSED,
         /** The proxy reset the connection to apply a fault. */

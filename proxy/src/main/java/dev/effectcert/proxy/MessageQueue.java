@@ -54,7 +54,7 @@ final class MessageQueue {
     /** Presents and forwards the segments that the framer has completed. */
     void processSegments() {
         if (segmenter.countFlushableBytes() >= MAX_INCOMPLETE_BYTES) {
-            segmenter.flushPart();
+            segmenter.endPart(0);
         }
         for (Segment segment = segmenter.pollSegment(); segment != null; segment = segmenter.pollSegment()) {
             cancelTimer();
@@ -74,7 +74,7 @@ final class MessageQueue {
     }
 
     void flushIncompleteMessage() {
-        segmenter.flushPart();
+        segmenter.endPart(0);
         processSegments();
     }
 

@@ -60,7 +60,7 @@ final class Pipe {
     }
 
     void onData(ByteBuf data) {
-        if (discardsData || !owner.acceptData(data)) {
+        if (!owner.acceptData(data) || discardsData) {
             discardsData = true;
             data.release();
         } else if (queue == null) {

@@ -3,7 +3,7 @@ package dev.effectcert.proxy.framing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +18,7 @@ public final class DetectingFramer implements Framer {
     private static final int SIGNATURE_BYTES = 8;
     private static final int MAX_EARLY_SERVER_BYTES = 1024;
     private static final String HTTP2_SIGNATURE = "PRI * HT";
+    private static final String AMQP_SIGNATURE = "AMQP\0\0\11\1";
     private static final Pattern HTTP1_SIGNATURE = Pattern.compile("(GET|HEAD|POST|PUT|PATCH|DELETE) /|OPTIONS ");
     private static final Pattern RESP_SIGNATURE = Pattern.compile("\\*\\d+\r\n\\$");
     private static final int POSTGRES_MAJOR_VERSION = 3;
@@ -27,8 +28,8 @@ public final class DetectingFramer implements Framer {
 
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
-    private final Framer bursts;
     private Framer framer;
+    private boolean isNegotiatingEncryption;
     /** Null once the protocol is known. */
     private @Nullable EarlyData earlyData = new EarlyData(Unpooled.buffer(0), Unpooled.buffer(0));
 
@@ -42,8 +43,7 @@ public final class DetectingFramer implements Framer {
     public DetectingFramer(RequestListener listener, @Nullable MessageSplitter splitter) {
         this.splitter = splitter;
         pending = new PendingRequests(listener);
-        bursts = new BurstFramer(pending);
-        framer = bursts;
+        framer = new BurstFramer(pending, null);
     }
 
     @Override
@@ -66,6 +66,9 @@ public final class DetectingFramer implements Framer {
             earlyData.fromServer().writeBytes(data, data.readerIndex(), data.readableBytes());
             if (earlyData.fromServer().readableBytes() > MAX_EARLY_SERVER_BYTES) {
                 earlyData = null;
+                framer = new BurstFramer(pending, splitter);
+            } else if (splitter != null) {
+                splitter.endServerControl(0);
             }
         }
         try {
@@ -77,7 +80,12 @@ public final class DetectingFramer implements Framer {
 
     @Override
     public boolean mayConfirmCommit() {
-        return framer.mayConfirmCommit();
+        return !isNegotiatingEncryption && framer.mayConfirmCommit();
+    }
+
+    @Override
+    public boolean isCloseAnnounced() {
+        return pending.getOldest() == null && framer.isCloseAnnounced();
     }
 
     @Override
@@ -88,7 +96,6 @@ public final class DetectingFramer implements Framer {
     private void appendData(boolean fromClient, ByteBuf data) {
         if (splitter != null) {
             splitter.getSegmenter(fromClient).appendData(data);
-            splitter.getSegmenter(fromClient).endControl(0);
         }
     }
 
@@ -102,24 +109,33 @@ public final class DetectingFramer implements Framer {
         if (signature.getInt(0) == SIGNATURE_BYTES
                 && signature.getShort(Integer.BYTES) == POSTGRES_NEGOTIATION_VERSION) {
             signature.clear();
+            isNegotiatingEncryption = true;
+            if (splitter != null) {
+                splitter.endClientControl(0);
+            }
             return;
         }
         earlyData = null;
-        Function<PendingRequests, Framer> constructor = findFramer(signature);
-        if (constructor != null) {
-            pending.endAllRequests();
-            framer = constructor.apply(pending);
-            framer.readClientData(signature.slice(0, previousBytes));
-            if (framer instanceof Http2Framer) {
-                framer.readServerData(early.fromServer());
-            }
+        isNegotiatingEncryption = false;
+        Request earlyRequest = pending.getOldest();
+        framer = selectFramer(signature).apply(pending, splitter);
+        if (framer instanceof BurstFramer) {
+            return;
+        }
+        pending.endRequest(earlyRequest);
+        framer.readClientData(signature.slice(0, previousBytes));
+        if (framer instanceof Http2Framer) {
+            framer.readServerData(early.fromServer());
         }
     }
 
-    private static @Nullable Function<PendingRequests, Framer> findFramer(ByteBuf signature) {
+    private static BiFunction<PendingRequests, @Nullable MessageSplitter, Framer> selectFramer(ByteBuf signature) {
         String text = signature.toString(StandardCharsets.ISO_8859_1);
         if (text.equals(HTTP2_SIGNATURE)) {
             return Http2Framer::new;
+        }
+        if (text.equals(AMQP_SIGNATURE)) {
+            return AmqpFramer::new;
         }
         if (HTTP1_SIGNATURE.matcher(text).lookingAt()) {
             return Http1Framer::new;
@@ -129,7 +145,7 @@ public final class DetectingFramer implements Framer {
         }
         boolean isPostgres = signature.getUnsignedInt(0) <= MAX_POSTGRES_STARTUP_BYTES
                 && signature.getShort(Integer.BYTES) == POSTGRES_MAJOR_VERSION;
-        return isPostgres ? PostgresFramer::new : null;
+        return isPostgres ? PostgresFramer::new : BurstFramer::new;
     }
 
     private Framer fallBackToBursts(RuntimeException cause) {
@@ -138,7 +154,11 @@ public final class DetectingFramer implements Framer {
                 framer.getClass().getSimpleName(),
                 cause);
         pending.endAllRequests();
-        framer = bursts;
+        if (splitter != null) {
+            splitter.getSegmenter(/* fromClient= */ true).setRequiresWholeFrames(false);
+            splitter.getSegmenter(/* fromClient= */ false).setRequiresWholeFrames(false);
+        }
+        framer = new BurstFramer(pending, splitter);
         return framer;
     }
 }

@@ -9,6 +9,8 @@ abstract class FrameReader {
     private final ByteBuf body = Unpooled.buffer(0);
     private int remainingBodyBytes;
     private int remainingCopyBytes;
+    private int unreadBytes;
+    private boolean hasMessage;
 
     FrameReader(int headerBytes) {
         header = Unpooled.buffer(headerBytes, headerBytes);
@@ -23,7 +25,23 @@ abstract class FrameReader {
     /** Called at the end of each frame. Both buffers are reused. */
     abstract void readFrame(ByteBuf header, ByteBuf bodyPrefix);
 
-    final boolean isInBody() {
+    boolean isMessageFrame(ByteBuf header) {
+        return true;
+    }
+
+    /** Returns, during {@link #readFrame}, how many bytes of the data follow the frame. */
+    final int getUnreadBytes() {
+        return unreadBytes;
+    }
+
+    /** Reads {@code data}, and returns whether {@link #isMessageFrame} holds for a frame that overlaps it. */
+    final boolean containsMessage(ByteBuf data) {
+        hasMessage = isInBody() && isMessageFrame(header);
+        readData(data);
+        return hasMessage;
+    }
+
+    private boolean isInBody() {
         return !header.isWritable();
     }
 
@@ -46,9 +64,11 @@ abstract class FrameReader {
                     remainingBodyBytes = readHeader(header);
                     FramingException.require(remainingBodyBytes >= 0, "a frame has a negative length");
                     remainingCopyBytes = getCopyLimit(header);
+                    hasMessage |= isMessageFrame(header);
                 }
             }
             if (isInBody() && remainingBodyBytes == 0) {
+                unreadBytes = data.writerIndex() - index;
                 readFrame(header, body);
                 header.clear();
                 body.clear();

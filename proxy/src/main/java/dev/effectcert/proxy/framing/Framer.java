@@ -24,6 +24,11 @@ public interface Framer {
         return true;
     }
 
+    /** Returns whether the protocol has announced an orderly close, and no request is unanswered. */
+    default boolean isCloseAnnounced() {
+        return false;
+    }
+
     /** Ends the pending requests, because no reply can arrive any more. */
     default void endRequests() {}
 }

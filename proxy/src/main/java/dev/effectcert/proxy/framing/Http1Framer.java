@@ -1,12 +1,12 @@
 package dev.effectcert.proxy.framing;
 
+import dev.effectcert.proxy.message.Message.Outcome;
+import dev.effectcert.proxy.message.Protocol;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -16,99 +16,194 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Frames HTTP/1.1. A request is pending from the end of its headers to the end of its response's body. */
+/**
+ * Frames HTTP/1.1. A request is pending from its last byte to the last byte of its response. A response of unknown
+ * length may never end, so its first data ends the wait, as do the headers of an event stream.
+ */
 final class Http1Framer implements Framer {
-    private static final int MAX_TARGET_LENGTH = 1024;
     private static final int MAX_HEADER_BYTES = 64 * 1024;
-    private static final Pattern QUERY_VALUE = Pattern.compile("=[^&]*");
-    /** Heap buffers need no release, so the decoders need not be closed. */
-    private static final UnpooledByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false);
-
     private static final HttpDecoderConfig CONFIG =
             new HttpDecoderConfig().setMaxInitialLineLength(MAX_HEADER_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES);
+    private static final Pattern STREAM_TYPE = Pattern.compile("(?i)event-stream|ndjson|jsonl|json-seq|stream=watch");
+    /** AWS's JSON protocols, such as those of SQS and DynamoDB, name the operation only in this header. */
+    private static final String OPERATION_HEADER = "X-Amz-Target";
 
     private final PendingRequests pending;
-    /** The methods of the requests whose final response has not begun. */
-    private final Deque<HttpMethod> methods = new ArrayDeque<>();
+    private final @Nullable MessageSplitter splitter;
+    /** The calls whose final response has not ended. */
+    private final Deque<Call> calls = new ArrayDeque<>();
 
-    private final EmbeddedChannel requestDecoder = createChannel(new HttpRequestDecoder(CONFIG));
-    private final EmbeddedChannel responseDecoder = createChannel(new ResponseDecoder());
-    private boolean isFinalResponse;
+    private final EmbeddedDecoder requests = new EmbeddedDecoder(new RequestDecoder());
+    private final EmbeddedDecoder responses = new EmbeddedDecoder(new ResponseDecoder());
+    private @Nullable Framer webSocket;
+    private boolean isCloseAnnounced;
 
-    Http1Framer(PendingRequests pending) {
+    private record Call(HttpRequest head, Request request) {}
+
+    Http1Framer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
-    }
-
-    /** The shape keeps the names of query parameters, because one of them may make the request a long poll. */
-    static Request createRequest(String method, String target) {
-        String text = method + " " + target.substring(0, Math.min(target.length(), MAX_TARGET_LENGTH));
-        return new Request(
-                line -> Shapes.removeIds(
-                        QUERY_VALUE.matcher(line.replace('?', '&')).replaceAll("")),
-                text.getBytes(StandardCharsets.ISO_8859_1));
+        this.splitter = splitter;
     }
 
     @Override
     public boolean readClientData(ByteBuf data) {
-        decodeData(requestDecoder, data, part -> {
-            if (part instanceof HttpRequest request) {
-                methods.add(request.method());
-                pending.startRequest(createRequest(request.method().name(), request.uri()));
-            }
-        });
+        if (webSocket != null) {
+            return webSocket.readClientData(data);
+        }
+        requests.readData(data);
         return true;
     }
 
     @Override
+    public boolean isCloseAnnounced() {
+        return isCloseAnnounced;
+    }
+
+    @Override
     public boolean readServerData(ByteBuf data) {
-        decodeData(responseDecoder, data, part -> {
-            if (part instanceof HttpResponse response) {
-                FramingException.require(
-                        !response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS), "the protocol was upgraded");
-                isFinalResponse = isFinal(response);
-            }
-            if (part instanceof LastHttpContent && isFinalResponse) {
-                pending.endRequest(pending.getOldest());
-            }
-        });
+        if (webSocket != null) {
+            return webSocket.readServerData(data);
+        }
+        responses.readData(data);
         return true;
     }
 
-    private static boolean isFinal(HttpResponse response) {
-        return response.status().codeClass() != HttpStatusClass.INFORMATIONAL;
+    private void copyBodyPrefix(HttpObject part, StringBuilder bodyPrefix) {
+        FramingException.require(part.decoderResult().isSuccess(), "an HTTP message is malformed");
+        if (part instanceof HttpMessage) {
+            bodyPrefix.setLength(0);
+        } else if (splitter != null && part instanceof HttpContent content) {
+            Segmenter.appendText(bodyPrefix, content.content(), HttpShapes.MAX_BODY_PREFIX_BYTES);
+        }
     }
 
-    private static EmbeddedChannel createChannel(ChannelHandler decoder) {
-        EmbeddedChannel channel = new EmbeddedChannel(decoder);
-        channel.config().setAllocator(ALLOCATOR);
-        return channel;
-    }
+    private final class RequestDecoder extends HttpRequestDecoder {
+        private final StringBuilder bodyPrefix = new StringBuilder();
+        private @Nullable Call call;
 
-    private static void decodeData(EmbeddedChannel decoder, ByteBuf data, Consumer<HttpObject> consumer) {
-        // A decoder may append to its input, so it gets a copy.
-        decoder.writeInbound(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(data)));
-        for (HttpObject part = decoder.readInbound(); part != null; part = decoder.readInbound()) {
-            FramingException.require(part.decoderResult().isSuccess(), "an HTTP message is malformed");
-            consumer.accept(part);
+        RequestDecoder() {
+            super(CONFIG);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> parts) throws Exception {
+            super.decode(context, input, parts);
+            parts.forEach(part -> readPart((HttpObject) part, input.readableBytes()));
+        }
+
+        private void readPart(HttpObject part, int unreadBytes) {
+            copyBodyPrefix(part, bodyPrefix);
+            if (part instanceof HttpRequest head) {
+                call = new Call(head, HttpShapes.createRequest(head.method().name(), head.uri(), /* isFramed= */ true));
+                calls.add(call);
+            } else if (part instanceof LastHttpContent && call != null) {
+                // The server may have answered before the end of the body.
+                if (!calls.isEmpty()) {
+                    pending.startRequest(call.request());
+                }
+                if (splitter != null) {
+                    String shape = HttpShapes.computeShape(call.request(), bodyPrefix) + " "
+                            + call.head().headers().get(OPERATION_HEADER, "");
+                    splitter.endRequest(
+                            unreadBytes, call.request(), splitter.createExchange(Protocol.HTTP1, shape.strip()));
+                }
+            }
         }
     }
 
     private final class ResponseDecoder extends HttpResponseDecoder {
+        private final StringBuilder bodyPrefix = new StringBuilder();
+        private @Nullable HttpResponse head;
+        /** Whether the headers were the reply, so that each part of the body is a push. */
+        private boolean isStream;
+
         ResponseDecoder() {
             super(CONFIG);
         }
 
         @Override
         protected boolean isContentAlwaysEmpty(HttpMessage message) {
-            return (isFinal((HttpResponse) message) && HttpMethod.HEAD.equals(methods.poll()))
-                    || super.isContentAlwaysEmpty(message);
+            return HttpMethod.HEAD.equals(calls.getFirst().head().method()) || super.isContentAlwaysEmpty(message);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> parts) throws Exception {
+            super.decode(context, input, parts);
+            for (Object part : parts) {
+                copyBodyPrefix((HttpObject) part, bodyPrefix);
+                if (part instanceof HttpResponse response) {
+                    readHead(response, calls.getFirst().request(), input.readableBytes());
+                } else if (Objects.requireNonNull(head).status().codeClass() == HttpStatusClass.INFORMATIONAL) {
+                    endInterimResponse(head, input);
+                } else {
+                    readContent(head, part instanceof LastHttpContent, input.readableBytes());
+                }
+            }
+        }
+
+        private void readHead(HttpResponse response, Request request, int unreadBytes) {
+            head = response;
+            isCloseAnnounced = !HttpUtil.isKeepAlive(response)
+                    || !HttpUtil.isKeepAlive(calls.getFirst().head());
+            isStream = false;
+            if (HttpUtil.isContentLengthSet(response) || isContentAlwaysEmpty(response)) {
+                return;
+            }
+            boolean isEventStream = STREAM_TYPE
+                    .matcher(response.headers().get(HttpHeaderNames.CONTENT_TYPE, ""))
+                    .find();
+            if (isEventStream) {
+                pending.endRequest(request);
+            }
+            isStream = isEventStream || !HttpUtil.isTransferEncodingChunked(response);
+            isCloseAnnounced |= !HttpUtil.isTransferEncodingChunked(response);
+            if (isStream && splitter != null) {
+                splitter.endReply(unreadBytes, request.getExchange(), Outcome.UNKNOWN);
+            }
+        }
+
+        private void endInterimResponse(HttpResponse response, ByteBuf input) {
+            if (splitter != null) {
+                splitter.endServerControl(input.readableBytes());
+            }
+            if (response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
+                FramingException.require(
+                        response.headers().contains(HttpHeaderNames.UPGRADE, "websocket", /* ignoreCase= */ true),
+                        "the connection was upgraded to an unknown protocol");
+                pending.endAllRequests();
+                webSocket = new WebSocketFramer(pending, splitter);
+                webSocket.readServerData(input.readSlice(input.readableBytes()));
+            }
+        }
+
+        private void readContent(HttpResponse response, boolean isLast, int unreadBytes) {
+            Request request = (isLast ? calls.remove() : calls.getFirst()).request();
+            if (isLast || !HttpUtil.isContentLengthSet(response)) {
+                pending.endRequest(request);
+            }
+            if (splitter == null) {
+                return;
+            }
+            if (isStream && isLast) {
+                splitter.endServerControl(unreadBytes);
+            } else if (isStream) {
+                splitter.endPush(unreadBytes, Protocol.HTTP1, request.computeShape());
+            } else if (isLast) {
+                boolean isError = response.status().code() >= HttpResponseStatus.BAD_REQUEST.code();
+                splitter.endReply(
+                        unreadBytes,
+                        request.getExchange(),
+                        isError ? Outcome.ERROR : HttpShapes.classifyBody(bodyPrefix));
+            }
         }
     }
 }

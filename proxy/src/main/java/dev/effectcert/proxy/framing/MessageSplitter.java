@@ -3,6 +3,7 @@ package dev.effectcert.proxy.framing;
 import dev.effectcert.proxy.message.Message.Kind;
 import dev.effectcert.proxy.message.Message.Outcome;
 import dev.effectcert.proxy.message.Protocol;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the message boundaries of an intercepted connection. A framer without one copies no payload. */
 public final class MessageSplitter {
@@ -19,23 +20,34 @@ public final class MessageSplitter {
         return new Exchange(protocol, exchangeCount, exchangeCount, Shapes.limitLength(shape));
     }
 
-    void endRequest(int unreadBytes, Exchange exchange) {
-        clientSegments.endMessage(unreadBytes, Kind.REQUEST, exchange, Outcome.UNKNOWN);
+    void endRequest(int unreadBytes, Request request, Exchange exchange) {
+        request.setExchange(exchange);
+        clientSegments.endMessage(
+                unreadBytes, content -> new Segment.Label(Kind.REQUEST, exchange, Outcome.UNKNOWN, content));
     }
 
-    void endReply(int unreadBytes, Exchange exchange, Outcome outcome) {
-        serverSegments.endMessage(unreadBytes, Kind.REPLY, exchange, outcome);
+    /** Without an {@code exchange}, the reply belongs to a handshake and is no message. */
+    void endReply(int unreadBytes, @Nullable Exchange exchange, Outcome outcome) {
+        if (exchange == null) {
+            endServerControl(unreadBytes);
+        } else {
+            serverSegments.endMessage(
+                    unreadBytes, content -> new Segment.Label(Kind.REPLY, exchange, outcome, content));
+        }
     }
 
     void endPush(int unreadBytes, Protocol protocol, String shape) {
-        serverSegments.endMessage(unreadBytes, Kind.PUSH, createExchange(protocol, shape), Outcome.UNKNOWN);
+        serverSegments.endMessage(
+                unreadBytes,
+                content -> new Segment.Label(Kind.PUSH, createExchange(protocol, shape), Outcome.UNKNOWN, content));
     }
 
+    /** Ends bytes that are no message, such as a handshake or a heartbeat of the protocol. */
     void endClientControl(int unreadBytes) {
-        clientSegments.endControl(unreadBytes);
+        clientSegments.endSegment(unreadBytes, null);
     }
 
     void endServerControl(int unreadBytes) {
-        serverSegments.endControl(unreadBytes);
+        serverSegments.endSegment(unreadBytes, null);
     }
 }

@@ -30,26 +30,11 @@ final class PendingRequests {
         return requests.peek();
     }
 
-    boolean isEmpty() {
-        return requests.isEmpty();
-    }
-
     /** Has no effect if {@code request} is null or has ended. */
     void endRequest(@Nullable Request request) {
         if (request != null && requests.remove(request)) {
             listener.onRequestEnded(request);
         }
-    }
-
-    /** Ends the requests that started after {@code request}, and returns false if that one has ended. */
-    boolean endRequestsAfter(Request request) {
-        if (!requests.contains(request)) {
-            return false;
-        }
-        while (!request.equals(requests.getLast())) {
-            listener.onRequestEnded(requests.removeLast());
-        }
-        return true;
     }
 
     void endAllRequests() {

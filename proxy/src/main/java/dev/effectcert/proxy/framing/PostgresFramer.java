@@ -1,43 +1,45 @@
 package dev.effectcert.proxy.framing;
 
+import dev.effectcert.proxy.message.Message.Outcome;
+import dev.effectcert.proxy.message.Protocol;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Frames the PostgreSQL protocol. A request is the start-up, a simple query, or the extended-query messages up to a
- * Sync, and one ReadyForQuery answers it. Its shape is that of its last statement.
+ * Sync or a Flush. Its shape is that of its last statement.
  */
 final class PostgresFramer implements Framer {
     private static final int MAX_STATEMENT_BYTES = 2048;
     private static final int MAX_NAMES_BYTES = 256;
-    private static final int MAX_PREPARED_STATEMENTS = 1024;
     private static final byte[] STARTUP = "startup".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] UNKNOWN_STATEMENT = "unknown statement".getBytes(StandardCharsets.US_ASCII);
-    private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'?");
+    private static final byte[] END_OF_COPY = "end of COPY".getBytes(StandardCharsets.US_ASCII);
+    private static final Pattern TAG_WITH_ROWS = Pattern.compile(".* [1-9]\\d*\0");
 
     private final PendingRequests pending;
+    private final @Nullable MessageSplitter splitter;
+    private final @Nullable SqlTransactions transactions;
     private final ClientMessages clientMessages = new ClientMessages();
     private final ServerMessages serverMessages = new ServerMessages();
-    private final SequencedMap<String, byte[]> statementsByName = new LinkedHashMap<>();
-    private byte[] lastStatement = UNKNOWN_STATEMENT;
-    /** The extended-query request whose Sync has not been sent. */
-    private @Nullable Request openRequest;
-    /** The request of the last Execute, unless a simple query has followed it. */
-    private @Nullable Request executingRequest;
+    private final Deque<Batch> batches = new ArrayDeque<>();
+    /** After an error, the server ignores every message up to the next Sync. */
+    private boolean isSkippingToSync;
 
-    private boolean isFlushed;
     private boolean hasReadyForQuery;
     private boolean hasCommit;
+    private boolean isCloseAnnounced;
 
-    PostgresFramer(PendingRequests pending) {
+    PostgresFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
-        startRequest(STARTUP);
+        this.splitter = splitter;
+        transactions = splitter == null ? null : new SqlTransactions(splitter, Protocol.POSTGRES);
+        startBatch(STARTUP, Batch.UNTIL_READY);
         // The start-up message is the only one without a type byte.
         clientMessages.readData(Unpooled.wrappedBuffer(new byte[1]));
     }
@@ -48,13 +50,18 @@ final class PostgresFramer implements Framer {
         return true;
     }
 
+    @Override
+    public boolean isCloseAnnounced() {
+        return isCloseAnnounced;
+    }
+
     /** The JDBC driver pipelines BEGIN, which is answered at once even if the next statement waits for a lock. */
     @Override
     public boolean readServerData(ByteBuf data) {
         hasReadyForQuery = false;
         hasCommit = false;
         serverMessages.readData(data);
-        return !hasReadyForQuery || pending.isEmpty();
+        return !hasReadyForQuery || batches.isEmpty();
     }
 
     /** Returns false if the latest server data belongs to a start-up, an empty query or an open transaction. */
@@ -63,34 +70,30 @@ final class PostgresFramer implements Framer {
         return hasCommit;
     }
 
-    private Request startRequest(byte[] statement) {
-        return pending.startRequest(new Request(PostgresFramer::computeShape, statement));
+    private Batch startBatch(byte[] statement, int resultCount) {
+        Batch batch =
+                new Batch(pending.startRequest(new Request(PostgresStatements::computeShape, statement)), resultCount);
+        batches.add(batch);
+        return batch;
     }
 
-    private static String computeShape(String statement) {
-        return statement.isBlank()
-                ? "empty statement"
-                : Shapes.removeIds(STRING_LITERAL.matcher(statement).replaceAll("?"));
-    }
+    /** A request whose reply is incomplete. */
+    private static final class Batch {
+        /** ReadyForQuery ends the reply, whatever precedes it. */
+        static final int UNTIL_READY = -1;
 
-    private Request continueRequest(byte[] statement) {
-        lastStatement = statement;
-        if (openRequest == null) {
-            openRequest = startRequest(statement);
+        final Request request;
+        /** The reply to a Flush ends once each Parse, Bind, Describe, Execute and Close has its result. */
+        int remainingResultCount;
+
+        Batch(Request request, int resultCount) {
+            this.request = request;
+            remainingResultCount = resultCount;
         }
-        openRequest.setText(statement);
-        return openRequest;
-    }
 
-    private static byte[] readString(ByteBuf body) {
-        int length = body.bytesBefore((byte) 0);
-        byte[] bytes = ByteBufUtil.getBytes(body, body.readerIndex(), length < 0 ? body.readableBytes() : length);
-        body.skipBytes(length < 0 ? bytes.length : length + 1);
-        return bytes;
-    }
-
-    private static String readName(ByteBuf body) {
-        return new String(readString(body), StandardCharsets.ISO_8859_1);
+        boolean isFlushed() {
+            return remainingResultCount != UNTIL_READY;
+        }
     }
 
     /** A message is a type byte, a 32-bit length that includes itself, and a body. */
@@ -106,6 +109,13 @@ final class PostgresFramer implements Framer {
     }
 
     private final class ClientMessages extends Messages {
+        private final PostgresStatements statements = new PostgresStatements();
+        private byte[] statement = PostgresStatements.UNKNOWN;
+        private int messageCount;
+        private boolean isSimpleQuery;
+        /** The latest batch that is more than a Sync. */
+        private @Nullable Batch executingBatch;
+
         @Override
         int getCopyLimit(ByteBuf header) {
             return switch (header.getByte(0)) {
@@ -118,66 +128,169 @@ final class PostgresFramer implements Framer {
         @Override
         void readFrame(ByteBuf header, ByteBuf body) {
             byte type = header.getByte(0);
-            isFlushed = type == 'H';
+            isCloseAnnounced = type == 'X'; // Terminate
             switch (type) {
                 case 'Q', 'F' -> { // Query, FunctionCall
-                    executingRequest = null;
-                    continueRequest(type == 'Q' ? readString(body) : UNKNOWN_STATEMENT);
-                    openRequest = null;
+                    addMessage(type == 'Q' ? PostgresStatements.readString(body) : PostgresStatements.UNKNOWN);
+                    isSimpleQuery = true;
+                    endBatch(Batch.UNTIL_READY);
                 }
-                case 'P' -> { // Parse
-                    String name = readName(body);
-                    statementsByName.putLast(
-                            name, continueRequest(readString(body)).getText());
-                    if (statementsByName.size() > MAX_PREPARED_STATEMENTS) {
-                        statementsByName.pollFirstEntry();
-                    }
+                case 'P' -> addMessage(statements.readParse(body));
+                case 'B' -> addMessage(statements.readBind(body));
+                case 'D', 'E', 'C' -> addMessage(statement); // Describe, Execute, Close
+                case 'S' -> endBatch(Batch.UNTIL_READY); // Sync
+                case 'H' -> readFlush();
+                case 'c', 'f' -> readEndOfCopy(); // CopyDone, CopyFail
+                default -> endControl();
+            }
+        }
+
+        private void addMessage(byte[] statement) {
+            this.statement = statement;
+            messageCount++;
+            isSimpleQuery = false;
+        }
+
+        private void readFlush() {
+            if (messageCount > 0 && !isSkippingToSync) {
+                endBatch(messageCount);
+            } else {
+                endControl();
+            }
+        }
+
+        private void readEndOfCopy() {
+            if (executingBatch == null || !batches.contains(executingBatch)) {
+                endControl();
+                return;
+            }
+            // The end of the data replaces the COPY as the request. The server has ignored every Sync since the COPY.
+            while (batches.contains(executingBatch)) {
+                pending.endRequest(batches.removeLast().request);
+            }
+            boolean needsSync = !isSimpleQuery;
+            addMessage(END_OF_COPY);
+            if (!needsSync) {
+                endBatch(Batch.UNTIL_READY);
+            }
+        }
+
+        private void endBatch(int resultCount) {
+            Batch batch = startBatch(statement, resultCount);
+            if (splitter != null && transactions != null) {
+                Exchange exchange =
+                        transactions.createExchange(messageCount > 0 ? batch.request.computeShape() : "SYNC");
+                if (batch.isFlushed()) {
+                    transactions.setOpen(exchange, /* isOpen= */ true);
                 }
-                case 'B' -> { // Bind: a portal's name, then a statement's
-                    readString(body);
-                    continueRequest(statementsByName.getOrDefault(readName(body), UNKNOWN_STATEMENT));
-                }
-                case 'E' -> executingRequest = continueRequest(lastStatement); // Execute
-                case 'S' -> { // Sync
-                    continueRequest(lastStatement);
-                    openRequest = null;
-                }
-                case 'c', 'f' -> { // CopyDone, CopyFail
-                    // The server has ignored every Sync since the Execute of the COPY, and waits for another.
-                    if (executingRequest != null && pending.endRequestsAfter(executingRequest)) {
-                        openRequest = executingRequest;
-                    }
-                }
-                default -> {}
+                splitter.endRequest(getUnreadBytes(), batch.request, exchange);
+            }
+            executingBatch = messageCount > 0 ? batch : executingBatch;
+            isSkippingToSync = false;
+            messageCount = 0;
+        }
+
+        private void endControl() {
+            if (splitter != null) {
+                splitter.endClientControl(getUnreadBytes());
             }
         }
     }
 
     private final class ServerMessages extends Messages {
-        private boolean isCommandComplete;
+        private boolean hasExecuted;
+        private boolean isInReply;
+        private Outcome outcome = Outcome.NONE;
 
         @Override
         int getCopyLimit(ByteBuf header) {
-            return header.getByte(0) == 'Z' ? 1 : 0;
+            return header.getByte(0) == 'Z' || (header.getByte(0) == 'C' && splitter != null) ? MAX_NAMES_BYTES : 0;
         }
 
         @Override
         void readFrame(ByteBuf header, ByteBuf body) {
             byte type = header.getByte(0);
             // A notification, a notice or a ParameterStatus may come at any time, and answers nothing.
-            if (type == 'A' || type == 'N' || type == 'S') {
+            if (type == 'A' || type == 'N' || type == 'S' || batches.isEmpty()) {
+                readUnsolicitedMessage(type);
                 return;
             }
-            if (type == 'Z') { // ReadyForQuery, whose status I means that no transaction is open
-                hasReadyForQuery = true;
-                hasCommit |= isCommandComplete && body.readByte() == 'I';
-                pending.endRequest(pending.getOldest());
-            } else if (isFlushed && openRequest != null && openRequest.equals(pending.getOldest())) {
-                // The reply to a Flush has no ReadyForQuery.
-                pending.endRequest(openRequest);
-                openRequest = null;
+            isInReply = true;
+            switch (type) {
+                case 'Z' -> readReadyForQuery(/* isIdle= */ body.readByte() == 'I');
+                case 'E' -> readError();
+                case 'D' -> outcome = Outcome.ROWS;
+                case 'C', 's' -> { // CommandComplete, PortalSuspended
+                    hasExecuted = true;
+                    if (body.isReadable()
+                            && TAG_WITH_ROWS
+                                    .matcher(body.toString(StandardCharsets.ISO_8859_1))
+                                    .matches()) {
+                        outcome = Outcome.ROWS;
+                    }
+                    countResult();
+                }
+                // ParseComplete, BindComplete, CloseComplete, RowDescription, NoData, EmptyQueryResponse
+                case '1', '2', '3', 'T', 'n', 'I' -> countResult();
+                case 'G', 'W' -> { // CopyInResponse, CopyBothResponse: the server now waits for the client
+                    if (!Arrays.equals(batches.getFirst().request.getText(), END_OF_COPY)) {
+                        pending.endAllRequests();
+                    }
+                    endControl();
+                }
+                case 'R' -> endControl(); // Authentication
+                default -> {}
             }
-            isCommandComplete = type == 'C';
+        }
+
+        private void readUnsolicitedMessage(byte type) {
+            if (!isInReply && type == 'A' && splitter != null) {
+                splitter.endPush(getUnreadBytes(), Protocol.POSTGRES, "notification");
+            } else if (!isInReply) {
+                endControl();
+            }
+        }
+
+        private void readReadyForQuery(boolean isIdle) {
+            hasReadyForQuery = true;
+            hasCommit |= hasExecuted && isIdle;
+            hasExecuted = false;
+            Exchange exchange = batches.getFirst().request.getExchange();
+            if (transactions != null && exchange != null && batches.size() == 1) {
+                transactions.setOpen(exchange, !isIdle);
+            }
+            endReply();
+        }
+
+        private void readError() {
+            hasExecuted = false;
+            outcome = Outcome.ERROR;
+            while (!batches.isEmpty() && batches.getFirst().isFlushed()) {
+                endReply();
+            }
+            isSkippingToSync = batches.isEmpty();
+        }
+
+        private void countResult() {
+            if (batches.getFirst().isFlushed() && --batches.getFirst().remainingResultCount == 0) {
+                endReply();
+            }
+        }
+
+        private void endReply() {
+            Request request = batches.remove().request;
+            pending.endRequest(request);
+            if (splitter != null) {
+                splitter.endReply(getUnreadBytes(), request.getExchange(), outcome);
+            }
+            isInReply = false;
+            outcome = Outcome.NONE;
+        }
+
+        private void endControl() {
+            if (splitter != null) {
+                splitter.endServerControl(getUnreadBytes());
+            }
         }
     }
 }

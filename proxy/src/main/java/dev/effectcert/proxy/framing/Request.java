@@ -2,12 +2,14 @@ package dev.effectcert.proxy.framing;
 
 import java.nio.charset.StandardCharsets;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A request that a client has sent. Its shape is computed on demand, because few requests ever need one. */
 public final class Request {
     private final UnaryOperator<String> shapeFunction;
     private final boolean isFramed;
     private volatile byte[] text;
+    private @Nullable Exchange exchange;
 
     Request(UnaryOperator<String> shapeFunction, byte[] text) {
         this(shapeFunction, text, /* isFramed= */ true);
@@ -27,6 +29,16 @@ public final class Request {
     /** Returns whether the protocol requires a reply. Otherwise the client may not be waiting at all. */
     public boolean isFramed() {
         return isFramed;
+    }
+
+    /** Returns null unless the request was intercepted as a message. */
+    @Nullable
+    Exchange getExchange() {
+        return exchange;
+    }
+
+    void setExchange(Exchange exchange) {
+        this.exchange = exchange;
     }
 
     byte[] getText() {

@@ -1,12 +1,11 @@
 package dev.effectcert.proxy.framing;
 
-import dev.effectcert.proxy.message.Message.Kind;
-import dev.effectcert.proxy.message.Message.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +37,8 @@ public final class Segmenter {
     }
 
     /** Makes a segment of the incomplete message. Its last segment will still describe all of it. */
-    public void flushPart() {
-        addSegment(takeContent(0), Segment.CONNECTION_STREAM_ID, null);
+    public void endPart(int unreadBytes) {
+        addSegment(takeContent(unreadBytes), Segment.CONNECTION_STREAM_ID, null);
     }
 
     /** Frames of different streams can be reordered, so none may be split. */
@@ -47,15 +46,14 @@ public final class Segmenter {
         this.requiresWholeFrames = requiresWholeFrames;
     }
 
-    void endMessage(int unreadBytes, Kind kind, Exchange exchange, Outcome outcome) {
+    void endMessage(int unreadBytes, Function<String, Segment.Label> contentLabeler) {
         ByteBuf data = takeContent(unreadBytes);
-        addSegment(data, Segment.CONNECTION_STREAM_ID, new Segment.Label(kind, exchange, outcome, content.toString()));
+        addSegment(data, Segment.CONNECTION_STREAM_ID, contentLabeler.apply(content.toString()));
         content.setLength(0);
     }
 
-    /** Ends bytes that are no message, such as a handshake or a heartbeat of the protocol. */
-    void endControl(int unreadBytes) {
-        addSegment(takeData(unreadBytes), Segment.CONNECTION_STREAM_ID, null);
+    void endSegment(int unreadBytes, Segment.@Nullable Label label) {
+        addSegment(takeData(unreadBytes), Segment.CONNECTION_STREAM_ID, label);
         content.setLength(0);
     }
 
@@ -71,14 +69,14 @@ public final class Segmenter {
         }
     }
 
-    static void appendContent(StringBuilder content, ByteBuf data) {
-        int length = Math.min(data.readableBytes(), MAX_CONTENT_BYTES - content.length());
-        content.append(data.toString(data.readerIndex(), length, StandardCharsets.ISO_8859_1));
+    static void appendText(StringBuilder text, ByteBuf data, int maxLength) {
+        int length = Math.min(data.readableBytes(), maxLength - text.length());
+        text.append(data.toString(data.readerIndex(), length, StandardCharsets.ISO_8859_1));
     }
 
     private ByteBuf takeContent(int unreadBytes) {
         ByteBuf data = takeData(unreadBytes);
-        appendContent(content, data);
+        appendText(content, data, MAX_CONTENT_BYTES);
         return data;
     }
 }

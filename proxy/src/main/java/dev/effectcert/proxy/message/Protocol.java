@@ -9,7 +9,7 @@ public enum Protocol {
     AMQP,
     /** The boundaries of messages are known, but not which of them is the reply to which. */
     WEBSOCKET,
-    /** Any other protocol, TLS included. A message is a line of text or, in binary traffic, one read. */
+    /** Any other protocol, TLS included. A message is a line of JSON, or else one read. */
     UNKNOWN;
 
     /** Returns whether the protocol itself matches replies to requests. Otherwise only their order suggests it. */

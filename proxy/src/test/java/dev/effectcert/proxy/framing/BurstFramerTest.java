@@ -63,7 +63,7 @@ class BurstFramerTest extends FramerFixture {
         List<String> prefixes =
                 List.of("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "GET / HTTP/1.1\r\n", "*1\r\n$4\r\n", "\0\0\0\10\0\3\0\0");
         for (int index = 0; index < 400; index++) {
-            Framer connection = new DetectingFramer(this);
+            Framer connection = new DetectingFramer(requests);
             connection.readClientData(encodeText(prefixes.get(index % prefixes.size())));
             for (int readCount = 0; readCount < 20; readCount++) {
                 // Leading zeros make a length field small.
@@ -74,16 +74,16 @@ class BurstFramerTest extends FramerFixture {
                 assertThat(ByteBufUtil.getBytes(data)).isEqualTo(expected);
             }
             connection.endRequests();
-            assertThat(listPendingShapes()).isEmpty();
+            assertThat(requests.listShapes()).isEmpty();
         }
     }
 
     /** Sends each request in one read, since a shape comes from the first read of a burst. */
-    private Set<String> collectShapes(Supplier<ByteBuf> requests) {
+    private Set<String> collectShapes(Supplier<ByteBuf> requestFactory) {
         Set<String> shapes = new HashSet<>();
         for (int index = 0; index < 200; index++) {
-            framer.readClientData(requests.get());
-            shapes.addAll(listPendingShapes());
+            framer.readClientData(requestFactory.get());
+            shapes.addAll(requests.listShapes());
             sendFromServer("ok");
         }
         return shapes;

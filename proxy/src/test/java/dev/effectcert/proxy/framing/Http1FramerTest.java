@@ -2,7 +2,10 @@ package dev.effectcert.proxy.framing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.proxy.message.Message.Outcome;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class Http1FramerTest extends FramerFixture {
     @Test
@@ -23,17 +26,47 @@ class Http1FramerTest extends FramerFixture {
         sendFromClient("HEAD /first HTTP/1.1\r\n\r\nGET /second HTTP/1.1\r\n\r\nGET /third HTTP/1.1\r\n\r\n");
 
         sendFromServer("HTTP/1.1 200 OK\r\nContent-Length: 50\r\n\r\n");
-        sendFromServer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n");
+        sendFromServer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n");
         assertThat(listPendingShapes()).containsExactly("GET /second", "GET /third");
 
-        sendFromServer("0\r\n\r\n");
+        sendFromServer("2\r\n{}\r\n");
         assertThat(listPendingShapes()).containsExactly("GET /third");
     }
 
     @Test
+    void shouldNotWaitForAnEventStream() {
+        sendFromClient("GET /events HTTP/1.1\r\n\r\n");
+        sendFromServer("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n\r\n");
+        assertThat(listPendingShapes()).isEmpty();
+
+        sendFromServer("1\r\na\r\n");
+        assertThat(listMessages()).containsExactly("REQUEST GET /events", "REPLY GET /events", "PUSH GET /events");
+    }
+
+    @Test
+    void shouldNotWaitWhileTheClientSendsItsBody() {
+        sendFromClient("POST /logs HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n");
+        assertThat(listPendingShapes()).isEmpty();
+
+        sendFromClient("0\r\n\r\n");
+        assertThat(listPendingShapes()).containsExactly("POST /logs");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"200|{\"rows\": [], \"count\": 0}|NONE", "200|{\"rows\": [], \"count\": 10}|ROWS", "409|{}|ERROR"})
+    void shouldNameAnRpcByItsOperationAndClassifyItsResult(int status, String body, Outcome expected) {
+        sendFromClient("POST /rpc HTTP/1.1\r\nContent-Length: 14\r\n\r\n{\"op\":\"claim\"}");
+        sendFromServer("HTTP/1.1 %d Text\r\nContent-Length: %d\r\n\r\n%s".formatted(status, body.length(), body));
+
+        assertThat(listMessages()).containsExactly("REQUEST POST /rpc claim", "REPLY POST /rpc claim: " + expected);
+    }
+
+    @Test
     void shouldFrameBurstsAfterAnUpgrade() {
-        sendFromClient("GET /socket HTTP/1.1\r\nUpgrade: websocket\r\n\r\n");
-        sendFromServer("HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n");
+        sendFromClient("GET /socket HTTP/1.1\r\nUpgrade: other\r\n\r\n");
+        sendFromServer("HTTP/1.1 101 Switching Protocols\r\nUpgrade: other\r\n\r\n");
         sendFromClient("renew 12\n");
         assertThat(listPendingShapes()).containsExactly("bytes renew");
 

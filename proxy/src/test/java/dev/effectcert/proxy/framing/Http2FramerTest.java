@@ -52,24 +52,26 @@ class Http2FramerTest extends FramerFixture {
         // The encoder now sends the path as an index into its table.
         sendRequest(5, "/Heartbeat");
 
-        sendFromServer(createFrame(HEADERS, Http2Flags.END_HEADERS, 3, 1), createFrame(DATA, 0, 5, 5));
+        sendFromServer(createFrame(HEADERS, Http2Flags.END_HEADERS, 3, 0), createFrame(DATA, 0, 5, 5));
         assertThat(listPendingShapes()).containsExactly("POST /Poll", "POST /Heartbeat");
 
-        sendFromServer(createFrame(HEADERS, Http2Flags.END_HEADERS | Http2Flags.END_STREAM, 3, 1));
+        sendFromServer(createFrame(HEADERS, Http2Flags.END_HEADERS | Http2Flags.END_STREAM, 3, 0));
         assertThat(listPendingShapes()).containsExactly("POST /Poll");
     }
 
     @Test
-    void shouldTrackEachMessageOfABidirectionalStream() throws Http2Exception {
-        sendRequest(1, "/Session");
+    void shouldWaitOnAnOpenStreamOnlyAfterTheServerHasAnswered() throws Http2Exception {
+        sendFromClient(createFrame(HEADERS, Http2Flags.END_HEADERS, 1, encodeHeaders("/Session")));
+        sendFromClient(createFrame(DATA, 0, 1, 5), createFrame(DATA, 0, 1, 5));
+        assertThat(listPendingShapes()).isEmpty();
+
+        sendFromServer(createFrame(DATA, 0, 1, 5));
+        sendFromClient(createFrame(DATA, 0, 1, 5));
+        assertThat(listPendingShapes()).containsExactly("bytes POST /Session");
+
         sendFromServer(createFrame(DATA, 0, 1, 5));
         sendFromClient(createFrame(DATA, Http2Flags.END_STREAM, 1, 0));
         assertThat(listPendingShapes()).isEmpty();
-
-        sendRequest(3, "/Session");
-        sendFromServer(createFrame(DATA, 0, 3, 5));
-        sendFromClient(createFrame(DATA, 0, 3, 5));
-        assertThat(listPendingShapes()).containsExactly("POST /Session");
     }
 
     @Test
@@ -92,7 +94,7 @@ class Http2FramerTest extends FramerFixture {
                 Unpooled.buffer().writeByte(3).writeZero(5).writeBytes(block, 2).writeZero(3);
 
         sendFromClient(
-                createFrame(HEADERS, Http2Flags.PADDED | Http2Flags.PRIORITY, 1, first),
+                createFrame(HEADERS, Http2Flags.PADDED | Http2Flags.PRIORITY | Http2Flags.END_STREAM, 1, first),
                 createFrame(CONTINUATION, Http2Flags.END_HEADERS, 1, block));
 
         assertThat(listPendingShapes()).containsExactly("POST /Poll");
@@ -101,7 +103,7 @@ class Http2FramerTest extends FramerFixture {
     private boolean sendRequest(int streamId, String path) throws Http2Exception {
         return sendFromClient(
                 createFrame(HEADERS, Http2Flags.END_HEADERS, streamId, encodeHeaders(path)),
-                createFrame(DATA, 0, streamId, 5));
+                createFrame(DATA, Http2Flags.END_STREAM, streamId, 5));
     }
 
     private ByteBuf encodeHeaders(String path) throws Http2Exception {

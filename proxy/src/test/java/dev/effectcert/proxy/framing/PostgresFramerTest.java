@@ -14,6 +14,7 @@ class PostgresFramerTest extends FramerFixture {
     void startSession() {
         sendFromClient(Unpooled.copyInt(8, 1234 << 16 | 5679));
         assertThat(sendFromServer(encodeText("N"))).isTrue();
+        assertThat(framer.mayConfirmCommit()).isFalse();
         sendFromClient(Unpooled.copyInt(16, 3 << 16, 0, 0));
         assertThat(listPendingShapes()).containsExactly("startup");
         assertThat(sendFromServer(createMessages("RSK"), createReady('I'))).isTrue();
@@ -93,11 +94,41 @@ class PostgresFramerTest extends FramerFixture {
     }
 
     @Test
+    void shouldRecognizeACommitAfterExecuteCloseAndSync() {
+        sendFromClient(createParse("", "UPDATE jobs"), createMessages("BECS"));
+        sendFromServer(createMessages("12C3"), createReady('I'));
+        assertThat(framer.mayConfirmCommit()).isTrue();
+    }
+
+    @Test
+    void shouldWaitForEachPipelinedStatementThatIsFlushed() {
+        sendFromClient(createFlushedStatement("SELECT a"), createFlushedStatement("SELECT b"));
+        sendFromServer(createMessages("12DC12"));
+        assertThat(listPendingShapes()).containsExactly("SELECT b");
+
+        sendFromServer(createMessages("C"));
+        assertThat(listPendingShapes()).isEmpty();
+    }
+
+    @Test
+    void shouldNotWaitForStatementsThatTheServerSkipsAfterAnError() {
+        sendFromClient(createFlushedStatement("SELECT a"), createFlushedStatement("SELECT b"));
+        sendFromServer(createMessages("E"));
+        sendFromClient(createFlushedStatement("SELECT c"));
+        assertThat(listPendingShapes()).isEmpty();
+
+        sendFromClient(createMessages("S"), createFlushedStatement("SELECT d"));
+        sendFromServer(createReady('I'));
+        assertThat(listPendingShapes()).containsExactly("SELECT d");
+    }
+
+    @Test
     void shouldKeepTheCountAfterACopy() {
         sendFromClient(createParse("", "COPY jobs FROM STDIN"), createExecution(""));
         sendFromServer(createMessages("12G"));
+        assertThat(listPendingShapes()).isEmpty();
         sendFromClient(createMessages("ddcS"));
-        assertThat(listPendingShapes()).containsExactly("COPY jobs FROM STDIN");
+        assertThat(listPendingShapes()).containsExactly("end of COPY");
         assertThat(sendFromServer(createMessages("C"), createReady('I'))).isTrue();
 
         sendFromClient(createMessage('Q', "COPY leases FROM STDIN\0"));
@@ -109,6 +140,10 @@ class PostgresFramerTest extends FramerFixture {
 
     private static ByteBuf createParse(String name, String statement) {
         return createMessage('P', name + "\0" + statement + "\0\0\0");
+    }
+
+    private static ByteBuf createFlushedStatement(String statement) {
+        return Unpooled.copiedBuffer(createParse("", statement), createMessage('B', "\0\0\0\0"), createMessages("EH"));
     }
 
     private static ByteBuf createExecution(String statementName) {

@@ -44,6 +44,17 @@ class RespFramerTest extends FramerFixture {
     }
 
     @Test
+    void shouldNotWaitForCommandsWhoseRepliesAreDisabled() {
+        sendFromClient(
+                formatValues('*', "CLIENT", "REPLY", "SKIP") + formatValues('*', "SET") + formatValues('*', "GET"));
+        sendFromClient(formatValues('*', "client", "reply", "off")
+                + formatValues('*', "SET").repeat(2));
+        sendFromClient(formatValues('*', "CLIENT", "REPLY", "ON") + formatValues('*', "DEL"));
+
+        assertThat(listPendingShapes()).containsExactly("GET", "CLIENT", "DEL");
+    }
+
+    @Test
     void shouldFrameBurstsAfterAParseFailure() {
         sendFromClient(formatValues('*', "GET", "a"));
         sendFromServer("$x\r\n");

@@ -3,19 +3,24 @@ package dev.effectcert.reference.store;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Messages on a socket, each preceded by its length and by the id that a reply shares with its request. One thread receives, and any thread sends without blocking: a writer
- * thread coalesces whatever is queued into one write.
+ * Messages on a socket. Each is a RESP array of three strings: the name of the operation, the id that a reply shares
+ * with its request, and the body. One thread receives, and any thread sends without blocking: a writer thread coalesces
+ * whatever is queued into one write.
  */
 final class MessageChannel implements AutoCloseable {
     private static final int MAX_MESSAGE_BYTES = 32 * 1024 * 1024;
+    private static final int STRINGS_PER_MESSAGE = 3;
+    private static final int MAX_LENGTH_DIGITS = 10;
+    private static final String LINE_END = "\r\n";
     private static final int MAX_QUEUED_MESSAGES = 16 * 1024;
 
     private final Socket socket;
@@ -41,14 +46,13 @@ final class MessageChannel implements AutoCloseable {
     }
 
     Message receiveMessage() throws IOException {
-        int length = input.readInt();
-        if (length < 0 || length > MAX_MESSAGE_BYTES) {
-            throw new IOException("message length " + length + " is not from 0 to " + MAX_MESSAGE_BYTES);
+        if (readLength('*') != STRINGS_PER_MESSAGE) {
+            throw new IOException("a message does not have " + STRINGS_PER_MESSAGE + " strings");
         }
-        long id = input.readLong();
-        byte[] body = new byte[length];
-        input.readFully(body);
-        return new Message(id, MessageCodec.decodeMessage(body));
+        // The body repeats the operation.
+        readString();
+        long id = parseNumber(new String(readString(), StandardCharsets.US_ASCII));
+        return new Message(id, MessageCodec.decodeMessage(readString()));
     }
 
     @Override
@@ -56,15 +60,63 @@ final class MessageChannel implements AutoCloseable {
         writer.interrupt();
     }
 
+    private byte[] readString() throws IOException {
+        byte[] string = new byte[readLength('$')];
+        input.readFully(string);
+        input.skipNBytes(LINE_END.length());
+        return string;
+    }
+
+    private int readLength(char expectedType) throws IOException {
+        if (input.readByte() != expectedType) {
+            throw new IOException("a value does not have the type " + expectedType);
+        }
+        StringBuilder digits = new StringBuilder();
+        for (int digit = input.readByte();
+                digit != '\r' && digits.length() < MAX_LENGTH_DIGITS;
+                digit = input.readByte()) {
+            digits.append((char) digit);
+        }
+        input.readByte();
+        long length = parseNumber(digits.toString());
+        if (length < 0 || length > MAX_MESSAGE_BYTES) {
+            throw new IOException("length " + length + " is not from 0 to " + MAX_MESSAGE_BYTES);
+        }
+        return (int) length;
+    }
+
+    private static long parseNumber(String digits) throws IOException {
+        try {
+            return Long.parseLong(digits);
+        } catch (NumberFormatException e) {
+            throw new IOException("a message has a malformed number", e);
+        }
+    }
+
+    private static void writeMessage(OutputStream output, Message message) throws IOException {
+        String operation =
+                message.body() instanceof Request request ? request.getClass().getSimpleName() : "Reply";
+        String id = Long.toString(message.id());
+        byte[] body = MessageCodec.encodeMessage(message.body());
+        String prefix = String.join(
+                LINE_END,
+                "*" + STRINGS_PER_MESSAGE,
+                "$" + operation.length(),
+                operation,
+                "$" + id.length(),
+                id,
+                "$" + body.length,
+                "");
+        output.write(prefix.getBytes(StandardCharsets.US_ASCII));
+        output.write(body);
+        output.write(LINE_END.getBytes(StandardCharsets.US_ASCII));
+    }
+
     private void writeMessages() {
         try (socket) {
-            DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+            OutputStream output = new BufferedOutputStream(socket.getOutputStream());
             while (true) {
-                Message message = outgoing.take();
-                byte[] body = MessageCodec.encodeMessage(message.body());
-                output.writeInt(body.length);
-                output.writeLong(message.id());
-                output.write(body);
+                writeMessage(output, outgoing.take());
                 if (outgoing.isEmpty()) {
                     output.flush();
                 }

@@ -1,0 +1,68 @@
+package dev.effectcert.proxy.framing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Frames one recorded connection of each real driver. A line of a recording is a read from the client ({@code >}) or
+ * from the server ({@code <}), with Java's escapes, or tells whether the program was then {@code idle} or {@code
+ * waiting} for a call of the driver.
+ */
+class RecordedTrafficTest extends FramerFixture {
+    private static final String WORKFLOW_ID = "wf-7";
+
+    @ParameterizedTest
+    @CsvSource({
+        "pgjdbc, true",
+        "node-pg, true",
+        "ioredis-resp2, true",
+        "ioredis-resp3, true",
+        "amqplib, true",
+        "grpc-js, false",
+        "ws, false"
+    })
+    void shouldFindTheWaitsAndMessagesOfARealDriver(String driver, boolean isCloseAnnounced) throws IOException {
+        List<String> lines = readLines(driver + ".traffic");
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index);
+            switch (line.charAt(0)) {
+                case '#' -> {}
+                case '>' -> sendFromClient(line.substring(2).translateEscapes());
+                case '<' -> sendFromServer(line.substring(2).translateEscapes());
+                default ->
+                    assertThat(listPendingShapes().isEmpty() ? "idle" : "waiting")
+                            .as("line %d, with %s pending", index + 1, listPendingShapes())
+                            .isEqualTo(line);
+            }
+        }
+
+        assertThat(framer.isCloseAnnounced()).isEqualTo(isCloseAnnounced);
+        assertThat(describeMessages()).containsExactlyElementsOf(readLines(driver + ".messages"));
+    }
+
+    /** Puts the index of its transaction before each message, and an asterisk if it names the workflow. */
+    private List<String> describeMessages() {
+        List<Segment.Label> labels = listLabels();
+        List<String> messages = listMessages();
+        return IntStream.range(0, labels.size())
+                .mapToObj(index -> labels.get(index).exchange().transactionIndex()
+                        + (labels.get(index).content().contains(WORKFLOW_ID) ? "* " : " ")
+                        + messages.get(index))
+                .toList();
+    }
+
+    private static List<String> readLines(String name) throws IOException {
+        try (InputStream input = RecordedTrafficTest.class.getResourceAsStream("/traffic/" + name)) {
+            return new String(input.readAllBytes(), StandardCharsets.US_ASCII)
+                    .lines()
+                    .toList();
+        }
+    }
+}
