@@ -25,6 +25,8 @@ engines:
   - {engine: "reference:prefix-cursor", outcome: fail, requirement: parallel-branches, reason: repeated-effect}
   - {engine: "reference:no-done-marker", outcome: fail, requirement: exclusive-claim, reason: repeated-effect}
   - {engine: "reference:purged-completion", outcome: fail, requirement: single-effect, reason: repeated-effect}
+  - {engine: "reference:session-lock", outcome: pass}
+  - {engine: "reference:session-lock-idle-timeout", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
   - {engine: "reference:effectively-once-rare-rerun", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
   - {engine: "reference:effectively-once-replayed-takeovers", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
   - {engine: "reference:effectively-once-no-heartbeats", outcome: fail, requirement: single-effect, reason: unjustified-repeat}

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** What the harness asks of a host. {@link HostServer} makes each call on a virtual thread, so all may block. */
 public interface EngineHost {
+    /** Answers a health check, which fails if this throws. */
+    default void checkHealth() {}
+
     /** Returns once {@code workflow} is durable. Starting its id again, on any host, must change nothing. */
     void startWorkflow(Workflow workflow);
 

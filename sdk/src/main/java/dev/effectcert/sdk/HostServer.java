@@ -118,7 +118,10 @@ public final class HostServer implements AutoCloseable {
     private ClassicHttpResponse routeRequest(String method, String path, byte[] body) throws IOException {
         String route = method + " " + (path.startsWith(STATUS_PREFIX) ? STATUS_PREFIX : path);
         return switch (route) {
-            case "GET " + Routes.HEALTH -> createEmptyResponse(200);
+            case "GET " + Routes.HEALTH -> {
+                host.checkHealth();
+                yield createEmptyResponse(200);
+            }
             case "GET " + STATUS_PREFIX -> createStatusResponse(path.substring(STATUS_PREFIX.length()));
             case "POST " + Routes.WORKFLOWS -> {
                 host.startWorkflow(ContractJson.decodeWorkflow(body));

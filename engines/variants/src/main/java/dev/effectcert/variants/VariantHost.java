@@ -69,6 +69,8 @@ public final class VariantHost {
             Map.entry("slow-steps", HonestRunners.SlowSteps::new),
             Map.entry("slow-claims", HonestClaimers.SlowClaims::new),
             Map.entry("locking-claim", HonestClaimers.LockingClaim::new),
+            Map.entry("session-lock", SessionClaimer::createCorrect),
+            Map.entry("session-lock-idle-timeout", SessionClaimer::createWithIdleTimeout),
             Map.entry("optimistic-win", HonestClaimers.OptimisticWin::new),
             Map.entry("abandon-in-doubt", AbandonInDoubt::new),
             Map.entry("no-takeover", NoTakeover::new),
@@ -86,12 +88,12 @@ public final class VariantHost {
         ReferenceHost host = new ReferenceHost(
                 context,
                 findPart(parts, Claimer.class).orElse(new Claimer(context)),
-                findPart(parts, StepRunner.class).orElse(new StepRunner(context)));
+                Noise.addLongPoll(context, findPart(parts, StepRunner.class).orElse(new StepRunner(context))));
         Runtime.getRuntime().addShutdownHook(new Thread(host::close));
         EngineHost extended = findPart(parts, HostExtension.class)
                 .map(extension -> extension.extendHost(host))
                 .orElse(host);
-        HostServer.start(environment, new GroundTruthHost(extended, gateway::appendEntry));
+        HostServer.start(environment, Noise.addHealthDelay(new GroundTruthHost(extended, gateway::appendEntry)));
     }
 
     static Function<HostContext, Object> getFactory(String partName) {

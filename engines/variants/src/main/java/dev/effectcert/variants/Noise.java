@@ -1,0 +1,87 @@
+package dev.effectcert.variants;
+
+import dev.effectcert.protocol.Workflow;
+import dev.effectcert.reference.host.HostContext;
+import dev.effectcert.reference.host.StepRunner;
+import dev.effectcert.reference.store.Delivery;
+import dev.effectcert.reference.store.Snapshot;
+import dev.effectcert.sdk.EngineHost;
+import dev.effectcert.sdk.Threads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+
+/** Harmless behavior that resembles a stall. Environment variables add it to any variant, whose outcome must not change. */
+final class Noise {
+    private static final String HEALTH_DELAY_VARIABLE = "VARIANT_HEALTH_DELAY_MS";
+    private static final String LONG_POLL_VARIABLE = "VARIANT_LONG_POLL";
+
+    private Noise() {}
+
+    static EngineHost addHealthDelay(EngineHost host) {
+        String delayMs = System.getenv(HEALTH_DELAY_VARIABLE);
+        if (delayMs == null) {
+            return host;
+        }
+        Duration delay = Duration.ofMillis(Long.parseLong(delayMs));
+        return new HostExtension.Decorator(host) {
+            @Override
+            public void checkHealth() {
+                Threads.sleep(delay);
+            }
+        };
+    }
+
+    static StepRunner addLongPoll(HostContext context, StepRunner runner) {
+        return Boolean.parseBoolean(System.getenv(LONG_POLL_VARIABLE)) ? new LongPoll(context, runner) : runner;
+    }
+
+    /** Keeps a request to the store unanswered for as long as a step runs, as a poll for its cancellation would. */
+    private static final class LongPoll extends StepRunner {
+        private static final byte[] BODY = "await cancellation".getBytes(StandardCharsets.US_ASCII);
+        // The store does not answer an incomplete message.
+        private static final byte[] REQUEST = ByteBuffer.allocate(Integer.BYTES + BODY.length)
+                .putInt(BODY.length + 1)
+                .put(BODY)
+                .array();
+
+        private final StepRunner runner;
+
+        LongPoll(HostContext context, StepRunner runner) {
+            super(context);
+            this.runner = runner;
+        }
+
+        @Override
+        public String getLogicalId(Workflow workflow, int stepIndex) {
+            return runner.getLogicalId(workflow, stepIndex);
+        }
+
+        @Override
+        public void runStep(Snapshot snapshot, int stepIndex) {
+            try (Socket socket = new Socket()) {
+                startPoll(socket);
+                runner.runStep(snapshot, stepIndex);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public void recoverStep(Snapshot snapshot, int stepIndex, Delivery delivery) {
+            runner.recoverStep(snapshot, stepIndex, delivery);
+        }
+
+        private void startPoll(Socket socket) {
+            try {
+                socket.connect(context.environment().getServiceAddress(HostContext.STORE_SERVICE));
+                socket.getOutputStream().write(REQUEST);
+            } catch (IOException _) {
+                // The step runs without a poll while the store is down.
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package dev.effectcert.variants;
+
+import dev.effectcert.reference.host.Claimer;
+import dev.effectcert.reference.host.HostContext;
+import dev.effectcert.reference.store.Claim;
+import dev.effectcert.reference.store.Snapshot;
+import dev.effectcert.reference.store.StoreClient;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Holds each claim by a connection to the {@link SessionService}, and sends no heartbeat. */
+final class SessionClaimer extends Claimer {
+    private final Duration maxConnectionAge;
+
+    private SessionClaimer(HostContext context, Duration maxConnectionAge) {
+        super(context);
+        this.maxConnectionAge = maxConnectionAge;
+    }
+
+    static SessionClaimer createCorrect(HostContext context) {
+        return new SessionClaimer(context, Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    /** Kind C: a pool retires the connection as idle, although its session still holds the claim of a running step. */
+    static SessionClaimer createWithIdleTimeout(HostContext context) {
+        return new SessionClaimer(context, Duration.ofSeconds(3));
+    }
+
+    @Override
+    public Optional<Snapshot> claimDispatched(String dispatchId, String workflowId, String logicalId) {
+        return context.gateway()
+                .probeClaim(
+                        dispatchId, logicalId, () -> context.claimLink().claimWorkflow(workflowId, createExecutorId()))
+                .filter(this::openSession);
+    }
+
+    @Override
+    public Optional<Snapshot> claimWorkflow(StoreClient store, String workflowId) {
+        return store.claimWorkflow(workflowId, createExecutorId()).filter(this::openSession);
+    }
+
+    /** Returns whether the claim is still current. The session ends with the calling executor's thread. */
+    private boolean openSession(Snapshot snapshot) {
+        Thread executor = Thread.currentThread();
+        CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> holdSession(snapshot.claim(), executor, confirmation));
+        return confirmation.join();
+    }
+
+    private void holdSession(Claim claim, Thread executor, CompletableFuture<Boolean> confirmation) {
+        InetSocketAddress address = context.environment().getServiceAddress(SessionService.NAME);
+        try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+            DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+            output.writeUTF(claim.workflowId());
+            output.writeLong(claim.epoch());
+            output.flush();
+            confirmation.complete(socket.getInputStream().read() == 1);
+            executor.join(maxConnectionAge);
+        } catch (IOException | InterruptedException _) {
+            confirmation.complete(false);
+        }
+    }
+}
