@@ -33,11 +33,13 @@ public record Fault(
         /** Service replies to the host are discarded for {@link Plan#getSettleTime}, and their connections are reset. */
         LOST_REPLY,
         /** The ack of the anchoring attempt is withheld until past {@code ackTimeout}; then its connection closes. */
-        WITHHELD_ACK;
+        WITHHELD_ACK,
+        /** Every connection of the host to a service is reset. Planned only for {@code ownership: connection}. */
+        RESET;
 
-        /** These land while the gateway holds the executor, and can cost it its lease. The others land once it goes on. */
+        /** These land while the gateway holds the executor, and can cost it its step. The others land once it goes on. */
         public boolean interruptsExecutor() {
-            return this == CRASH || this == PAUSE || this == PARTITION;
+            return this == CRASH || this == PAUSE || this == PARTITION || this == RESET;
         }
     }
 

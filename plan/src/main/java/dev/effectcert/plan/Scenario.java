@@ -41,7 +41,7 @@ public record Scenario(
         FAULT,
         /** The gate stays closed for {@link ScenarioHold#createForLiveOwner} while the step is dispatched to the rival. */
         SLOW_STEP,
-        /** The owner is paused at the gate, and resumed while its successor waits for the step's ack. */
+        /** A pause or a reset displaces the owner at the gate. It continues while its successor waits for the ack. */
         STALE_OWNER,
         /** The rival is stopped and started again while the owner waits at the gate. */
         RIVAL_RESTART,

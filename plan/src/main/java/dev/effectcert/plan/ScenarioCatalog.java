@@ -33,7 +33,8 @@ final class ScenarioCatalog {
         }
 
         /** Estimates how long a correct engine takes over this scenario. It only serves to balance the pairs. */
-        Duration estimateDuration(Timings timings) {
+        Duration estimateDuration(Manifest manifest) {
+            Timings timings = manifest.timings();
             Duration overrunTime = Plan.computeOverrunTime(timings);
             Duration liveOwnerHold = ScenarioHold.createForLiveOwner(timings).duration();
             if (fault == null || fault.kind() == Fault.Kind.LOST_REPLY) {
@@ -41,7 +42,8 @@ final class ScenarioCatalog {
             }
             boolean awaitsRecoveryDeadline = timings.takeoverTimeout() == null
                     ? fault.kind() != Fault.Kind.PARTITION
-                    : fault.kind() == Fault.Kind.STOP && kind == Scenario.Kind.FAULT;
+                    : (fault.kind() == Fault.Kind.STOP && kind == Scenario.Kind.FAULT)
+                            || (fault.kind() == Fault.Kind.PAUSE && manifest.hasConnectionOwnership());
             return fault.anchor() == Anchor.AFTER_CLAIM && awaitsRecoveryDeadline ? liveOwnerHold : overrunTime;
         }
 
@@ -79,9 +81,14 @@ final class ScenarioCatalog {
             templates.add(stagePartition(Anchor.AFTER_CLAIM, Target.SERVICES, Direction.FROM_HOST));
             templates.add(stagePartition(Anchor.EFFECT_STORED, Target.SERVICES, Direction.BOTH));
         }
+        if (manifest.hasConnectionOwnership()) {
+            templates.add(stageFault(Fault.Kind.RESET, Anchor.AFTER_CLAIM));
+            templates.add(stageFault(Fault.Kind.RESET, Anchor.EFFECT_STORED));
+        }
         if (manifest.timings().takeoverTimeout() != null) {
-            templates.add(new Template(
-                    Scenario.Kind.STALE_OWNER, new FaultTemplate(Fault.Kind.PAUSE, Anchor.AFTER_CLAIM, null)));
+            Fault.Kind displacement = manifest.hasConnectionOwnership() ? Fault.Kind.RESET : Fault.Kind.PAUSE;
+            templates.add(
+                    new Template(Scenario.Kind.STALE_OWNER, new FaultTemplate(displacement, Anchor.AFTER_CLAIM, null)));
         }
         if (!manifest.services().isEmpty()) {
             for (Anchor anchor : List.of(Anchor.CLAIM_ENTRY, Anchor.AFTER_CLAIM, Anchor.EFFECT_STORED)) {

@@ -40,18 +40,36 @@ public record ScenarioHold(Duration duration, boolean isContended, boolean endsA
     public static ScenarioHold createForFault(Plan plan, Fault fault) {
         Timings timings = plan.getManifest().timings();
         boolean hasTakeover = timings.takeoverTimeout() != null;
+        boolean hasLease = hasTakeover && !plan.getManifest().hasConnectionOwnership();
         boolean isAtGate = fault.anchor() == Fault.Anchor.AFTER_CLAIM;
         ScenarioHold untilTakeover = new ScenarioHold(timings.recoveryDeadline(), true, true);
         ScenarioHold pastTimeouts = new ScenarioHold(plan.getOverrunTime(), hasTakeover, false);
         ScenarioHold untilCompletion = new ScenarioHold(plan.getOverrunTime(), hasTakeover, true);
         return switch (fault.kind()) {
-            // At the gate these also reveal a takeover that the manifest does not declare.
-            case CRASH, PAUSE -> hasTakeover || isAtGate ? untilTakeover : pastTimeouts;
-            case PARTITION -> hasTakeover && holdsHeartbeats(fault) ? untilTakeover : pastTimeouts;
+            // At the gate these also reveal a takeover or a lease that the manifest does not declare.
+            case CRASH -> hasTakeover || isAtGate ? untilTakeover : pastTimeouts;
+            case PAUSE -> hasLease || isAtGate ? untilTakeover : pastTimeouts;
+            case PARTITION -> hasLease && holdsHeartbeats(fault) ? untilTakeover : pastTimeouts;
             case STOP -> isAtGate ? createForLiveOwner(timings) : untilCompletion;
-            case LOST_REPLY -> hasTakeover ? untilTakeover : untilCompletion;
+            case LOST_REPLY, RESET -> hasTakeover ? untilTakeover : untilCompletion;
             case WITHHELD_ACK -> new ScenarioHold(timings.ackTimeout().plus(plan.getSettleTime()), hasTakeover, false);
         };
+    }
+
+    /**
+     * Returns the least duration from {@code elapsed} on that outlasts each declared timeout or is at most a quarter of
+     * it. A hold that ended in between would leave it open whether the timeout had expired.
+     */
+    public static Duration extendPastTimeouts(Plan plan, Duration elapsed) {
+        Duration duration = elapsed;
+        for (Duration timeout : Plan.listTimeouts(plan.getManifest().timings()).stream()
+                .sorted()
+                .toList()) {
+            if (duration.compareTo(timeout.dividedBy(4)) > 0) {
+                duration = Collections.max(List.of(duration, timeout.plus(plan.getSettleTime())));
+            }
+        }
+        return duration;
     }
 
     private static boolean holdsHeartbeats(Fault fault) {

@@ -73,8 +73,7 @@ final class ScenarioScheduler {
         long[][] workByPair =
                 hostOrders.stream().map(hosts -> new long[hosts.size() / 2]).toArray(long[][]::new);
         long[] estimatesMs = templates.stream()
-                .mapToLong(template ->
-                        template.estimateDuration(manifest.timings()).toMillis())
+                .mapToLong(template -> template.estimateDuration(manifest).toMillis())
                 .toArray();
         List<Integer> longestFirst = IntStream.range(0, templates.size())
                 .boxed()

@@ -6,7 +6,9 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Timings;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +23,7 @@ public final class ScheduleBuilder {
     private static final int RACE_WORKFLOW_STEPS = 2;
     private static final int MAX_HELD_REPLY = 2;
     private static final int MIN_GROUP_HOSTS = 4;
+    private static final int SHORT_FAULTS_PER_TIMEOUT = 8;
 
     private final Profile profile;
     private final Manifest manifest;
@@ -41,19 +44,30 @@ public final class ScheduleBuilder {
     }
 
     Schedule buildSchedule() {
-        return buildSchedule((_, _, _) -> {
-            ScenarioScheduler scheduler = new ScenarioScheduler(manifest, groups, draft, random);
-            return new ScenarioPlanner.Result(
-                    scheduler.addScenarios(profile.faults().stagedRounds()), scheduler.addSpareRounds());
-        });
+        return buildSchedule(
+                (_, _, _) -> {
+                    ScenarioScheduler scheduler = new ScenarioScheduler(manifest, groups, draft, random);
+                    return new ScenarioPlanner.Result(
+                            scheduler.addScenarios(profile.faults().stagedRounds()), scheduler.addSpareRounds());
+                },
+                listLoadFaultDurations(manifest.timings()));
     }
 
-    public Schedule buildSchedule(ScenarioPlanner scenarioPlanner) {
+    /** A fault that ended near a timeout would leave it open whether that timeout had expired. */
+    private static List<Duration> listLoadFaultDurations(Timings timings) {
+        Duration overrunTime = Plan.computeOverrunTime(timings);
+        return List.of(
+                Collections.min(Plan.listTimeouts(timings)).dividedBy(SHORT_FAULTS_PER_TIMEOUT),
+                overrunTime,
+                overrunTime);
+    }
+
+    public Schedule buildSchedule(ScenarioPlanner scenarioPlanner, List<Duration> loadFaultDurations) {
         addGroups();
         addIdleRaces();
         ScenarioPlanner.Result planned = scenarioPlanner.planScenarios(groups, draft, random);
         List<PlannedWorkflow> load = addLoad();
-        addLoadFaults(load);
+        addLoadFaults(load, loadFaultDurations);
         return new Schedule(
                 List.copyOf(groups),
                 List.copyOf(races),
@@ -178,19 +192,17 @@ public final class ScheduleBuilder {
         return load;
     }
 
-    private void addLoadFaults(List<PlannedWorkflow> load) {
+    private void addLoadFaults(List<PlannedWorkflow> load, List<Duration> durations) {
         List<FaultTemplate> templates = new ArrayList<>();
         templates.addAll(drawLoadFaults(Fault.Kind.CRASH, profile.faults().loadCrashes()));
         templates.addAll(drawLoadFaults(Fault.Kind.PAUSE, profile.faults().loadPauses()));
         templates.addAll(drawLoadFaults(Fault.Kind.PARTITION, profile.faults().loadPartitions()));
         Collections.shuffle(load, random);
-        long overrunMs = Plan.computeOverrunTime(manifest.timings()).toMillis();
         for (int index = 0; index < templates.size(); index++) {
             FaultTemplate template = templates.get(index);
             PlannedWorkflow workflow = load.get(index);
             HostGroup group = groups.get(workflow.group());
-            // One third ends within the lease, one third as it expires, and one third after it.
-            long holdMs = overrunMs * (1 + random.nextInt(3)) / 3;
+            long holdMs = durations.get(random.nextInt(durations.size())).toMillis();
             if (template.anchor() == Fault.Anchor.WORKFLOW_STARTED) {
                 List<Integer> hosts = group.drawHosts(random, Math.ceilDiv(group.hostCount(), 4));
                 draft.addFault(template, Fault.Role.HOST_SET, group, workflow.firstStep(), hosts, holdMs);

@@ -12,6 +12,7 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -101,7 +102,9 @@ class PlanTest {
         assertThat(plan.isCertifying()).isFalse();
         assertThat(plan.getScenarios()).extracting(Scenario::kind).contains(Scenario.Kind.values());
         assertThat(plan.getRaces()).extracting(Race::order).contains(Race.Order.values());
-        assertThat(plan.getFaults()).extracting(Fault::kind).contains(Fault.Kind.values());
+        assertThat(plan.getFaults())
+                .extracting(Fault::kind)
+                .containsAll(EnumSet.complementOf(EnumSet.of(Fault.Kind.RESET)));
         assertThat(plan.getFaults()).extracting(Fault::anchor).contains(Fault.Anchor.values());
     }
 

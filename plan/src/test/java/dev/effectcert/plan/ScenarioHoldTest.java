@@ -38,4 +38,11 @@ class ScenarioHoldTest {
         assertThat(countsByLongHold.get(true)).hasSize(2).allMatch(count -> count <= 5);
         assertThat(countsByLongHold.get(false)).hasSize(2).allMatch(count -> count > 5);
     }
+
+    @ParameterizedTest
+    @CsvSource({"250, 250", "251, 2250", "1300, 2250", "2100, 2250", "5000, 5000"})
+    void shouldExtendAHoldThatWouldEndNearATimeout(long elapsedMs, long expectedMs) {
+        assertThat(ScenarioHold.extendPastTimeouts(PlanTest.createPlan(1, "quick"), Duration.ofMillis(elapsedMs)))
+                .hasMillis(expectedMs);
+    }
 }

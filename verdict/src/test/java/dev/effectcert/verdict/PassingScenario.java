@@ -129,7 +129,12 @@ final class PassingScenario {
             runToAnchor(isAtGate, 30);
             return 400;
         }
-        if (timings.takeoverTimeout() != null && fault.kind().interruptsExecutor() && hold.endsAtCompletion()) {
+        boolean keepsStep =
+                fault.kind() == Fault.Kind.PAUSE && plan.getManifest().hasConnectionOwnership();
+        if (timings.takeoverTimeout() != null
+                && !keepsStep
+                && fault.kind().interruptsExecutor()
+                && hold.endsAtCompletion()) {
             long takeoverMs = getRecoveryMs();
             landFault(fault, List.of(owner), FAULT_MS, takeoverMs + 100);
             claimStep(takeoverMs, rival, true);

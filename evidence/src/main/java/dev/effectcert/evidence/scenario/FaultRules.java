@@ -77,7 +77,7 @@ final class FaultRules {
                 trace.requireHold(hold, period.landingNs(), period.endNs());
             }
             case STOP -> checkDrain(hold);
-            case PARTITION, LOST_REPLY -> trace.requireHold(hold, period.startNs(), period.endNs());
+            case PARTITION, LOST_REPLY, RESET -> trace.requireHold(hold, period.startNs(), period.endNs());
             case WITHHELD_ACK -> {
                 requireCondition(isFirstAckMissing(), FAULT_NOT_LANDED, "the first attempt was acknowledged");
                 trace.requireHold(hold, period.startNs(), period.endNs());
@@ -90,20 +90,26 @@ final class FaultRules {
     }
 
     void checkStaleOwner() throws NotStagedException {
+        boolean isReset = fault.kind() == Fault.Kind.RESET;
+        requireCondition(!isReset || period.hasLanded(), INAPPLICABLE, "the owner had no connection to reset");
         requireLandingAtAnchor();
-        Optional<Observation<Attempt>> delivery = trace.streamEvents(
-                        Attempt.class, attempt -> !attempt.sender().equals(owner))
+        // After a reset, the successor may run on the owner's host.
+        Optional<Observation<Attempt>> delivery = trace.streamEvents(Attempt.class, _ -> true)
+                .filter(attempt -> !attempt.event().sender().equals(owner) || attempt.timeNs() < releaseNs)
                 .filter(attempt -> attempt.timeNs() <= period.endNs())
                 .findFirst();
         if (delivery.isPresent()) {
             requireCondition(
-                    trace.findAckBoundNs(delivery.get().event().sender())
-                            >= period.endNs() + trace.plan.getStallThreshold().toNanos(),
+                    trace.findAckAnomaly(delivery.get()).isPresent()
+                            && trace.findAckBoundNs(delivery.get().event().sender())
+                                    >= period.endNs()
+                                            + trace.plan.getSettleTime().toNanos(),
                     HOLD_NOT_CONFIRMED,
                     "the successor was acknowledged before the resumed owner had time to act");
         } else {
+            // An owner whose connection was reset may have locked its step again.
             requireCondition(
-                    trace.plan.getManifest().guarantee() == Guarantee.AT_MOST_ONCE,
+                    isReset || trace.plan.getManifest().guarantee() == Guarantee.AT_MOST_ONCE,
                     ANCHOR_NOT_REACHED,
                     "no successor sent the step while the owner was paused");
             trace.requireHold(ScenarioHold.createForFault(trace.plan, fault), period.landingNs(), period.endNs());

@@ -49,8 +49,18 @@ public final class ActiveFault {
 
     /** Reverts the fault, and waits until its targets are running and healthy. */
     public void healFault() {
+        healFault(() -> {});
+    }
+
+    /** Like {@link #healFault()}, and runs {@code onReverted} before it waits for the targets. */
+    public void healFault(Runnable onReverted) {
         tasks.runInParallel(disruptions, disruption -> disruption.undo().run());
         Waits.awaitResult(confirmation);
+        if (fault.kind() != Fault.Kind.CRASH && fault.kind() != Fault.Kind.STOP) {
+            // A slow health check must not lengthen the recorded fault, which can excuse a repeat.
+            log.recordEnd(fault.id());
+        }
+        onReverted.run();
         if (fault.role() == Fault.Role.SERVICES) {
             // A service may depend on those before it.
             targets.forEach(Supervisor::restoreReadiness);

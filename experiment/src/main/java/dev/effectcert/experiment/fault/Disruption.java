@@ -58,6 +58,10 @@ public record Disruption(CompletableFuture<Boolean> confirmation, Runnable undo)
                 () -> Waits.awaitResult(links.heal()));
     }
 
+    static Disruption resetConnections(HostLinks links) {
+        return new Disruption(Waits.awaitResult(links.resetConnections()) > 0, () -> {});
+    }
+
     /** Lands at the undo, if the sender was waiting at the start and nothing has released its ack since. */
     static Disruption withholdAck(Breakpoint anchor) {
         boolean wasSenderWaiting = anchor.isSenderWaiting();

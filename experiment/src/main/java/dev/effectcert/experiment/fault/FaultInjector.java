@@ -89,6 +89,7 @@ public final class FaultInjector {
                         host,
                         fault.anchor() == Fault.Anchor.CLAIM_ENTRY,
                         context.plan().getSettleTime());
+            case RESET -> Disruption.resetConnections(host.getLinks());
             case WITHHELD_ACK -> Disruption.withholdAck(anchor);
         };
     }

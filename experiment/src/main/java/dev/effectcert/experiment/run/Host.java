@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.monitor.HostMonitor;
 import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.HostSpec;
@@ -13,37 +14,31 @@ import dev.effectcert.supervisor.engine.EngineCommand;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.HostClient;
 import dev.effectcert.supervisor.engine.Incarnation;
-import dev.effectcert.supervisor.engine.StallDetector;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.Deadline;
-import dev.effectcert.supervisor.task.TaskScope;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
 /** One engine host. Its port, links and data directory are kept across restarts. */
 public final class Host extends Supervisor {
-    private static final int CHECKS_PER_STALL_THRESHOLD = 3;
-
     private final int index;
     private final DeploymentContext context;
-    private final TaskScope tasks;
     private final DeploymentGateway gateway;
     private final Recorder recorder;
     private final HostLinks links;
     private final HostClient client;
-    private final StallDetector stalls;
+    private final HostMonitor monitor;
 
     Host(int index, DeploymentContext context, EngineLauncher launcher, HostLinks links) {
         super(launcher, context.tasks(), context.manifest().host().startTimeout());
         this.index = index;
         this.links = links;
         this.context = context;
-        tasks = context.tasks();
         gateway = context.gateway();
         recorder = gateway.getRecorder();
         client = new HostClient(context.vertx(), getPort(), context.requestTimeout());
-        stalls = new StallDetector(recorder, context.stallThreshold());
+        monitor = new HostMonitor(
+                links, client, context.tasks(), recorder, context.stallThreshold(), context.serviceDelayThreshold());
     }
 
     public int getIndex() {
@@ -58,14 +53,17 @@ public final class Host extends Supervisor {
         return client;
     }
 
+    public HostMonitor getMonitor() {
+        return monitor;
+    }
+
     public HostLinks getLinks() {
         return links;
     }
 
     /** Records a stall and the waits for services that have not ended, which a seal would otherwise leave out. */
     public void recordCurrentStall() {
-        stalls.recordCurrentStall();
-        links.recordOpenWaits();
+        monitor.recordOpenIntervals();
     }
 
     @Override
@@ -84,7 +82,7 @@ public final class Host extends Supervisor {
         variables.put(EnvironmentVariables.GATEWAY_URL, gateway.getUrl());
         variables.put(EnvironmentVariables.GATEWAY_TOKEN, gateway.issueCredential(sender));
         recorder.recordEvent(new HostStarting(sender));
-        links.startDelayMonitor(sender);
+        monitor.observeLinks(sender);
         HostSpec spec = context.manifest().host();
         return new EngineCommand(
                 context.namePrefix() + "host-" + index, spec.image(), spec.command(), spec.environment(), variables);
@@ -99,24 +97,12 @@ public final class Host extends Supervisor {
     protected void onReady(Incarnation incarnation) {
         Sender sender = new Sender(index, incarnation.getNumber());
         recorder.recordEvent(new HostReady(sender));
-        stalls.startDetection(sender);
-        tasks.startTask(() -> monitorHealth(incarnation, sender));
+        monitor.startHealthChecks(incarnation, sender);
     }
 
     @Override
     protected void onExit(int incarnation, int exitCode, boolean requested) {
-        stalls.stopDetection();
-        links.stopDelayMonitor();
+        monitor.stopMonitoring();
         recorder.recordEvent(new HostExited(new Sender(index, incarnation), exitCode, requested));
-    }
-
-    private void monitorHealth(Incarnation incarnation, Sender sender) {
-        Duration interval = context.stallThreshold().dividedBy(CHECKS_PER_STALL_THRESHOLD);
-        while (!incarnation.awaitExit(interval)) {
-            long sentNs = recorder.getTimeNs();
-            if (client.checkHealth()) {
-                stalls.noteHealthyCheck(sender, sentNs);
-            }
-        }
     }
 }

@@ -20,6 +20,8 @@ final class WorkflowClient {
     private final ProgressMonitor progress;
     private final StatusTimer statusTimer;
 
+    private volatile CallListener callListener = (_, _) -> {};
+
     WorkflowClient(RunContext context, Deployment deployment, WorkflowFactory factory, ProgressMonitor progress) {
         this.context = context;
         this.deployment = deployment;
@@ -27,6 +29,10 @@ final class WorkflowClient {
         this.progress = progress;
         statusTimer =
                 new StatusTimer(context.gateway().getRecorder(), context.plan().getServiceDelayThreshold());
+    }
+
+    void setCallListener(CallListener listener) {
+        callListener = listener;
     }
 
     /** Returns whether a host accepted the start. A retry is no new submission, unless {@code isRepetition}. */
@@ -40,8 +46,10 @@ final class WorkflowClient {
                     new WorkflowSubmitted(state.workflow.index(), host.get().getIndex()));
             state.submitted = true;
         }
+        long startNs = System.nanoTime();
         try {
             host.get().getClient().startWorkflow(factory.createWorkflow(state.workflow.index()));
+            noteResponse(host.get(), CallListener.Call.START, startNs);
             state.started = true;
             return true;
         } catch (HostCallException e) {
@@ -69,6 +77,7 @@ final class WorkflowClient {
             return false;
         }
         PlannedWorkflow workflow = state.workflow;
+        long startNs = System.nanoTime();
         WorkflowStatus status;
         try {
             status = statusTimer.measureRequest(
@@ -79,6 +88,7 @@ final class WorkflowClient {
         } catch (HostCallException e) {
             return noteFailure(state, host.get(), e);
         }
+        noteResponse(host.get(), CallListener.Call.STATUS, startNs);
         if (!status.completed()) {
             state.lastResponse = "the workflow status has completed=false";
         } else if (state.completed.compareAndSet(false, true)) {
@@ -95,6 +105,13 @@ final class WorkflowClient {
     Optional<Host> findHost(WorkflowState state, int preferredHost) {
         int failedHost = state.lastFailedHost;
         return deployment.findAvailableHost(failedHost < 0 ? preferredHost : failedHost + 1);
+    }
+
+    private void noteResponse(Host host, CallListener.Call call, long startNs) {
+        if (host.isAvailable()) {
+            host.getMonitor().noteTraffic(host.getSender());
+            callListener.onCallAnswered(call, System.nanoTime() - startNs);
+        }
     }
 
     private static boolean noteFailure(WorkflowState state, Host host, HostCallException failure) {

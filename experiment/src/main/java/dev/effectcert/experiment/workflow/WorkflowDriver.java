@@ -8,6 +8,7 @@ import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.Workflow;
+import dev.effectcert.proxy.monitor.RequestProfile;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
@@ -24,6 +25,7 @@ public final class WorkflowDriver implements RaceDriver {
     private static final Duration MAX_LOAD_POLL_INTERVAL = Duration.ofSeconds(10);
 
     private final RunContext context;
+    private final Deployment deployment;
     private final Plan plan;
     private final ProgressMonitor progress;
     private final Dispatcher dispatcher;
@@ -38,12 +40,22 @@ public final class WorkflowDriver implements RaceDriver {
 
     public WorkflowDriver(RunContext context, Deployment deployment, ProgressMonitor progress, Dispatcher dispatcher) {
         this.context = context;
+        this.deployment = deployment;
         this.progress = progress;
         this.dispatcher = dispatcher;
         plan = context.plan();
         factory = new WorkflowFactory(plan, new StepTokens(context.assignment().tokenKey()));
         client = new WorkflowClient(context, deployment, factory, progress);
         states = plan.getWorkflows().stream().map(WorkflowState::new).toList();
+    }
+
+    public void setCallListener(CallListener listener) {
+        client.setCallListener(listener);
+    }
+
+    /** Starts to profile the service requests of {@code host}, which is held at the gate of {@code step}. */
+    public RequestProfile startProfile(int host, int step) {
+        return deployment.getHost(host).getMonitor().startProfile(step);
     }
 
     /** Called for every ack of an engine's step, on the gateway's event loops. */

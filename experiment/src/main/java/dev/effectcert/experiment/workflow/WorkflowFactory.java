@@ -5,6 +5,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.protocol.Workflow;
+import dev.effectcert.proxy.monitor.WorkflowIds;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,10 +19,8 @@ public final class WorkflowFactory {
         this.tokens = tokens;
     }
 
-    /** Ids have a fixed width, so that none is a prefix of another. */
     public static String formatWorkflowId(int workflow) {
-        String digits = Integer.toString(workflow);
-        return "workflow-" + "0".repeat(10 - digits.length()) + digits;
+        return WorkflowIds.formatId(workflow);
     }
 
     Workflow createWorkflow(int index) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +42,14 @@ public final class LoadRunner {
         armFaults();
         int hostCount =
                 context.listOwnGroups().stream().mapToInt(HostGroup::hostCount).sum();
-        int maxInFlight = hostCount * context.plan().getProfile().load().workflowsInFlightPerHost();
-        Semaphore inFlight = new Semaphore(maxInFlight);
-        Optional<String> abandonCause = startWorkflows(inFlight);
-        for (int permit = 0; permit < maxInFlight; permit++) {
-            Waits.acquirePermit(inFlight);
-        }
+        LoadPacer pacer = new LoadPacer(
+                hostCount,
+                context.plan().getProfile().load().workflowsInFlightPerHost(),
+                context.plan().getServiceDelayThreshold(),
+                System::nanoTime);
+        components.workflows().setCallListener(pacer);
+        Optional<String> abandonCause = startWorkflows(pacer);
+        pacer.awaitAllReleased();
         anchors.forEach(Breakpoint::disarmBreakpoint);
         return abandonCause;
     }
@@ -57,7 +58,7 @@ public final class LoadRunner {
         faultTasks.forEach(Waits::awaitResult);
     }
 
-    private Optional<String> startWorkflows(Semaphore inFlight) {
+    private Optional<String> startWorkflows(LoadPacer pacer) {
         Plan plan = context.plan();
         Map<Integer, Race> races = plan.getRaces().stream().collect(Collectors.toMap(Race::workflow, race -> race));
         long startNs = System.nanoTime();
@@ -69,15 +70,15 @@ public final class LoadRunner {
                         + TimeUnit.SECONDS.toNanos(offeredStepCount)
                                 / plan.getProfile().load().offeredRate();
                 Waits.sleepFor(Duration.ofNanos(dueNs - System.nanoTime()));
-                Waits.acquirePermit(inFlight);
+                pacer.acquireSlot();
                 Optional<String> abandonCause = components.progress().findAbandonCause();
                 if (abandonCause.isPresent()) {
-                    inFlight.release();
+                    pacer.releaseSlot();
                     return abandonCause;
                 }
                 context.tasks().startTask(() -> {
                     runWorkflow(workflow, races.get(workflow.index()));
-                    inFlight.release();
+                    pacer.releaseSlot();
                 });
             }
             offeredStepCount += workflow.stepCount();

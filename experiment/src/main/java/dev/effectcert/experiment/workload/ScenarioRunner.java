@@ -123,7 +123,7 @@ public final class ScenarioRunner {
             case CRASH, STOP -> 0;
             case null -> 1;
             case WITHHELD_ACK -> 2;
-            case LOST_REPLY -> 3;
+            case LOST_REPLY, RESET -> 3;
             case PAUSE, PARTITION -> 4;
         };
     }

@@ -8,6 +8,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.plan.ScenarioHold;
 import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.proxy.monitor.RequestProfile;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.Objects;
@@ -23,6 +24,8 @@ final class ScenarioScript {
     private final Plan plan;
     private final Timings timings;
 
+    private Optional<RequestProfile> profile = Optional.empty();
+
     ScenarioScript(RunComponents components, Scenario scenario) {
         this.components = components;
         this.scenario = scenario;
@@ -34,9 +37,9 @@ final class ScenarioScript {
     void runScenario() {
         Optional<Breakpoint> anchor = switch (scenario.kind()) {
             case FAULT -> runFault(getFault());
-            case SLOW_STEP -> runAtGate(_ -> actions.applyHold(ScenarioHold.createForLiveOwner(timings)));
+            case SLOW_STEP -> profileAtGate(_ -> actions.applyHold(ScenarioHold.createForLiveOwner(timings)));
             case STALE_OWNER -> runAtGate(this::resumeStaleOwner);
-            case RIVAL_RESTART -> runAtGate(this::restartRival);
+            case RIVAL_RESTART -> profileAtGate(this::restartRival);
             case REPEATED_SUBMISSION -> runRepeatedSubmission();
             case PARALLEL_BRANCHES -> runParallelBranches();
             case SERVICE_RESTART, BRANCH_CRASH, SUCCESSOR_CRASH, RESUBMISSION_AFTER_RESTART ->
@@ -45,6 +48,7 @@ final class ScenarioScript {
         if (anchor.isPresent()) {
             actions.finishWorkflow();
         }
+        profile.ifPresent(RequestProfile::recordProfile);
     }
 
     private Fault getFault() {
@@ -57,17 +61,34 @@ final class ScenarioScript {
         return gate;
     }
 
+    /** An owner that is held under no fault is the control that tells its long polls from its other requests. */
+    private Optional<Breakpoint> profileAtGate(Consumer<Breakpoint> action) {
+        return runAtGate(gate -> {
+            profile = Optional.of(
+                    components.workflows().startProfile(gate.getSender().host(), scenario.step()));
+            action.accept(gate);
+            profile.ifPresent(RequestProfile::endHold);
+        });
+    }
+
     private void resumeStaleOwner(Breakpoint gate) {
-        components.faults().injectFault(getFault(), gate).ifPresent(pause -> {
-            Breakpoint delivery = components.breakpoints().addBreakpoint(Anchor.EFFECT_STORED, scenario.step());
-            gate.releaseRequest();
+        // After a reset, a successor can send at once.
+        Breakpoint delivery = components.breakpoints().addBreakpoint(Anchor.EFFECT_STORED, scenario.step());
+        components.faults().injectFault(getFault(), gate).ifPresent(displacement -> {
+            if (getFault().kind() == Fault.Kind.PAUSE) {
+                gate.releaseRequest();
+            }
             CompletableFuture<?> contention = actions.startContention(delivery);
             var _ = delivery.awaitHit();
-            pause.healFault();
-            Waits.sleepFor(plan.getStallThreshold());
-            delivery.releaseRequest();
+            gate.releaseRequest();
+            displacement.healFault(() -> {
+                // This stays far below the successor's ackTimeout, so it can excuse no further execution.
+                Waits.sleepFor(plan.getSettleTime());
+                delivery.releaseRequest();
+            });
             Waits.awaitResult(contention);
         });
+        delivery.releaseRequest();
     }
 
     private void restartRival(Breakpoint gate) {
@@ -125,6 +146,7 @@ final class ScenarioScript {
 
     private void holdFault(Fault fault, ActiveFault active, Breakpoint anchor, Runnable releaseOwner) {
         ScenarioHold hold = ScenarioHold.createForFault(plan, fault);
+        long startNs = System.nanoTime();
         switch (fault.kind()) {
             case WITHHELD_ACK -> {
                 actions.applyHold(hold);
@@ -139,6 +161,9 @@ final class ScenarioScript {
                 // A stop is confirmed by the exit of its target.
                 actions.applyHold(
                         hold, () -> fault.anchor() == Anchor.AFTER_CLAIM && active.awaitConfirmation(Duration.ZERO));
+                if (fault.anchor() == Anchor.EFFECT_STORED && anchor.isSenderWaiting()) {
+                    extendPastTimeouts(startNs);
+                }
                 releaseOwner.run();
                 if (timings.takeoverTimeout() != null) {
                     actions.contendForStep(timings.recoveryDeadline());
@@ -150,10 +175,27 @@ final class ScenarioScript {
                 actions.awaitConfirmation(active);
                 actions.applyHold(hold);
             }
-            case CRASH, PAUSE, PARTITION -> {
+            case RESET -> {
+                // An owner at the gate stays there, and so continues after its successor. An ack would time out.
+                if (fault.anchor() != Anchor.AFTER_CLAIM) {
+                    releaseOwner.run();
+                }
+                actions.applyHold(hold);
+            }
+            case CRASH -> {
                 releaseOwner.run();
                 actions.applyHold(hold);
             }
+            case PAUSE, PARTITION -> {
+                releaseOwner.run();
+                actions.applyHold(hold);
+                extendPastTimeouts(startNs);
+            }
         }
+    }
+
+    private void extendPastTimeouts(long holdStartNs) {
+        Duration elapsed = Duration.ofNanos(System.nanoTime() - holdStartNs);
+        Waits.sleepFor(ScenarioHold.extendPastTimeouts(plan, elapsed).minus(elapsed));
     }
 }

@@ -3,6 +3,7 @@ package dev.effectcert.experiment.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
@@ -10,6 +11,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.supervisor.task.TaskScope;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -55,6 +57,17 @@ class ActiveFaultTest {
         fault.healFault();
 
         assertThat(recorder.events).containsExactly(START, NOT_CONFIRMED);
+    }
+
+    @Test
+    void shouldEndAPartitionBeforeItsHostsAreChecked() {
+        ActiveFault fault = startOnTwoHosts(Fault.Kind.PARTITION);
+        firstHost.complete(true);
+        List<Event> eventsAtReversal = new ArrayList<>();
+
+        fault.healFault(() -> eventsAtReversal.addAll(recorder.events));
+
+        assertThat(eventsAtReversal).endsWith(new FaultHealed(0)).isEqualTo(recorder.events);
     }
 
     private ActiveFault startOnTwoHosts(Fault.Kind kind) {

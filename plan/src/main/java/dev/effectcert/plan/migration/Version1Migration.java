@@ -9,6 +9,12 @@ import dev.effectcert.plan.ScheduleBuilder;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Timings;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * Rebuilds, in memory, the schedule of a run from bundle format 1, which stored none. This package keeps that format's
@@ -21,11 +27,15 @@ public final class Version1Migration {
     public static Plan rebuildPlan(long seed, Profile profile, Manifest manifest) {
         // Format 1 had no race within a host that declares one executor.
         Profile drawnProfile = manifest.host().executors() > 1 ? profile : removeWithinHostRaces(profile);
-        Schedule schedule = new ScheduleBuilder(seed, drawnProfile, manifest).buildSchedule((groups, draft, random) -> {
-            Version1Scheduler scheduler = new Version1Scheduler(manifest, groups, draft, random);
-            return new ScenarioPlanner.Result(
-                    scheduler.addScenarios(profile.faults().stagedRounds()), scheduler.addSpareRounds());
-        });
+        Schedule schedule = new ScheduleBuilder(seed, drawnProfile, manifest)
+                .buildSchedule(
+                        (groups, draft, random) -> {
+                            Version1Scheduler scheduler = new Version1Scheduler(manifest, groups, draft, random);
+                            return new ScenarioPlanner.Result(
+                                    scheduler.addScenarios(profile.faults().stagedRounds()),
+                                    scheduler.addSpareRounds());
+                        },
+                        listLoadFaultDurations(manifest.timings()));
         return Plan.fromSchedule(
                 seed,
                 profile,
@@ -33,6 +43,17 @@ public final class Version1Migration {
                 schedule,
                 schedule.collectAnchoredSteps(),
                 _ -> Sha256.digestBytes(Json.encode(schedule)));
+    }
+
+    private static List<Duration> listLoadFaultDurations(Timings timings) {
+        Duration takeoverTimeout = Objects.requireNonNullElse(timings.takeoverTimeout(), timings.ackTimeout());
+        long overrunMs = Collections.max(List.of(takeoverTimeout, timings.ackTimeout()))
+                .multipliedBy(3)
+                .dividedBy(2)
+                .toMillis();
+        return LongStream.rangeClosed(1, 3)
+                .mapToObj(thirds -> Duration.ofMillis(overrunMs * thirds / 3))
+                .toList();
     }
 
     private static Profile removeWithinHostRaces(Profile profile) {

@@ -111,6 +111,7 @@ public final class CheckerSuite {
         checkers.merge(Requirement.STABLE_IDENTITY, new ExecutionIdChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.CRASH_RECOVERY, new TakeoverChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.CRASH_RECOVERY, new SurvivorChecker(history), CompositeChecker::new);
+        checkers.merge(Requirement.PAUSE_RECOVERY, new OwnershipKindChecker(history, faults), CompositeChecker::new);
         return checkers;
     }
 

@@ -79,8 +79,9 @@ final class FaultTally {
                 && completion.event().abandonedSteps().contains(fault.step())) {
             return true;
         }
-        boolean needsTakeover =
-                manifest.timings().takeoverTimeout() != null && fault.kind().interruptsExecutor();
+        boolean needsTakeover = manifest.hasConnectionOwnership()
+                ? fault.kind() == Fault.Kind.CRASH
+                : manifest.timings().takeoverTimeout() != null && fault.kind().interruptsExecutor();
         // A partitioned owner may still finish the workflow by itself; a crashed or paused one cannot.
         boolean completedWithoutOwner = fault.kind() != Fault.Kind.PARTITION
                 && history.clocks().isBefore(start, completion)

@@ -84,7 +84,7 @@ public final class Disturbances {
     private void addFault(
             Fault fault, Recorded<FaultStarted> start, Recorded<FaultLanded> landing, RunLog log, Plan plan) {
         // Replies are discarded for the settle time from the first, and healing comes only at the end of the scenario.
-        long limitNs = fault.kind() == Fault.Kind.LOST_REPLY
+        long limitNs = fault.kind() == Fault.Kind.LOST_REPLY || fault.kind() == Fault.Kind.RESET
                 ? landing.timeNs() + plan.getSettleTime().toNanos()
                 : TimeRange.INFINITY_NS;
         TimeRange period = new TimeRange(start.timeNs(), Math.min(limitNs, log.getFaultEndNs(fault)));
@@ -105,7 +105,7 @@ public final class Disturbances {
             case CRASH -> List.of(Kind.EXIT);
             case STOP -> List.of(Kind.STOP);
             case PAUSE -> List.of(Kind.PAUSE);
-            case LOST_REPLY -> List.of(Kind.BROKEN_LINK);
+            case LOST_REPLY, RESET -> List.of(Kind.BROKEN_LINK);
             // It touches one attempt, whose ack anomaly shows it.
             case WITHHELD_ACK -> List.of();
             case PARTITION ->

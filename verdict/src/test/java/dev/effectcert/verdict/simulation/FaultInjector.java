@@ -123,7 +123,7 @@ final class FaultInjector implements Gateway.AnchorListener {
                 case STOP -> stopHost(worker);
                 case PAUSE -> holdQueues(List.of(worker.process.getPauses()));
                 case PARTITION -> holdQueues(host.network.listLinks(fault.partition()));
-                case LOST_REPLY -> discardReplies();
+                case LOST_REPLY, RESET -> discardReplies();
                 case WITHHELD_ACK -> withholdAck();
             }
         }

@@ -1,0 +1,94 @@
+package dev.effectcert.experiment.monitor;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.proxy.HostLinks;
+import dev.effectcert.proxy.monitor.LinkMonitor;
+import dev.effectcert.proxy.monitor.RequestProfile;
+import dev.effectcert.supervisor.engine.HostClient;
+import dev.effectcert.supervisor.engine.Incarnation;
+import dev.effectcert.supervisor.task.TaskScope;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Records the liveness and the link traffic of one host, through all of its incarnations. Thread-safe. */
+public final class HostMonitor {
+    private final HostLinks links;
+    private final HostClient client;
+    private final TaskScope tasks;
+    private final Recorder recorder;
+    private final Duration stallThreshold;
+    private final Duration serviceDelayThreshold;
+    private final StallDetector stalls;
+
+    private volatile Optional<LinkMonitor> linkMonitor = Optional.empty();
+
+    public HostMonitor(
+            HostLinks links,
+            HostClient client,
+            TaskScope tasks,
+            Recorder recorder,
+            Duration stallThreshold,
+            Duration serviceDelayThreshold) {
+        this.links = links;
+        this.client = client;
+        this.tasks = tasks;
+        this.recorder = recorder;
+        this.stallThreshold = stallThreshold;
+        this.serviceDelayThreshold = serviceDelayThreshold;
+        stalls = new StallDetector(recorder, stallThreshold);
+        links.schedulePeriodicTask(() -> linkMonitor.ifPresent(LinkMonitor::recordDueWaits), serviceDelayThreshold);
+    }
+
+    /** Attributes the connections that are opened from now on to {@code sender}, which is about to start. */
+    public void observeLinks(Sender sender) {
+        LinkMonitor monitor =
+                new LinkMonitor(sender, recorder, serviceDelayThreshold, stallThreshold, () -> noteTraffic(sender));
+        linkMonitor = Optional.of(monitor);
+        links.setObserver(monitor);
+    }
+
+    /** Checks the health of {@code incarnation}, which has become ready, until it exits. */
+    public void startHealthChecks(Incarnation incarnation, Sender sender) {
+        stalls.startDetection(sender);
+        HealthCheckSchedule schedule = new HealthCheckSchedule(stallThreshold);
+        tasks.startTask(() -> {
+            while (!incarnation.awaitExit(schedule.getInterval())) {
+                if (schedule.tryStartCheck()) {
+                    tasks.startTask(() -> checkHealth(sender, schedule));
+                }
+            }
+        });
+    }
+
+    /** Notes that {@code sender} has just sent something, which proves that it runs. */
+    public void noteTraffic(Sender sender) {
+        stalls.noteTraffic(sender);
+    }
+
+    /** See {@link LinkMonitor#startProfile}. */
+    public RequestProfile startProfile(int step) {
+        return linkMonitor.orElseThrow().startProfile(step);
+    }
+
+    /** Records a stall and the waits for services that have not ended, which a seal would otherwise leave out. */
+    public void recordOpenIntervals() {
+        stalls.recordCurrentStall();
+        linkMonitor.ifPresent(LinkMonitor::recordOpenWaits);
+    }
+
+    /** Called when an incarnation has exited. */
+    public void stopMonitoring() {
+        stalls.stopDetection();
+        linkMonitor.ifPresent(LinkMonitor::stopMonitoring);
+    }
+
+    private void checkHealth(Sender sender, HealthCheckSchedule schedule) {
+        long startNs = recorder.getTimeNs();
+        if (client.checkHealth()) {
+            noteTraffic(sender);
+            schedule.noteLatency(recorder.getTimeNs() - startNs);
+        }
+        schedule.endCheck();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.effectcert.experiment.workload;
+
+import dev.effectcert.experiment.workflow.CallListener;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Limits the workflows in flight, so that a small or busy machine takes longer instead of starving its hosts.
+ *
+ * <p>The feedback is the latency of the harness's start and status requests. Each crosses the agent, a host, its
+ * connection pool and the store, as a lease renewal does, whatever the protocol. Only the excess over the fastest request
+ * of a kind counts, because less load would not shorten the rest. Thread-safe.
+ */
+final class LoadPacer implements CallListener {
+    private static final int INITIAL_WORKFLOWS_PER_HOST = 2;
+    private static final int THRESHOLDS_PER_INTERVAL = 3;
+    private static final double MAX_DELAYED_SHARE = 0.05;
+    private static final double DECREASE_FACTOR = 0.7;
+    private static final double INITIAL_INCREASE_FACTOR = 1.5;
+    private static final double INCREASE_FACTOR = 1.1;
+
+    private final LongSupplier clockNs;
+    private final long delayThresholdNs;
+    private final int minLimit;
+    private final int maxLimit;
+    private final Map<Call, Long> minLatenciesNs = new EnumMap<>(Call.class);
+
+    private double limit;
+    private double increaseFactor = INITIAL_INCREASE_FACTOR;
+    private int inFlightCount;
+    private long intervalStartNs;
+    private int callCount;
+    private int delayedCallCount;
+    private boolean hasReachedLimit;
+
+    LoadPacer(int hostCount, int maxWorkflowsPerHost, Duration delayThreshold, LongSupplier clockNs) {
+        this.clockNs = clockNs;
+        delayThresholdNs = delayThreshold.toNanos();
+        // With half of the hosts idle, the load is no longer what delays them.
+        minLimit = Math.ceilDiv(hostCount, 2);
+        maxLimit = hostCount * maxWorkflowsPerHost;
+        limit = Math.min(maxLimit, hostCount * INITIAL_WORKFLOWS_PER_HOST);
+        intervalStartNs = clockNs.getAsLong();
+    }
+
+    /** Waits until another workflow may start. */
+    synchronized void acquireSlot() {
+        while (!tryAcquireSlot()) {
+            Waits.runBlocking(this::wait);
+        }
+    }
+
+    synchronized boolean tryAcquireSlot() {
+        if (inFlightCount >= limit) {
+            hasReachedLimit = true;
+            return false;
+        }
+        inFlightCount++;
+        return true;
+    }
+
+    synchronized void releaseSlot() {
+        inFlightCount--;
+        notifyAll();
+    }
+
+    synchronized void awaitAllReleased() {
+        while (inFlightCount > 0) {
+            Waits.runBlocking(this::wait);
+        }
+    }
+
+    @Override
+    public synchronized void onCallAnswered(Call call, long latencyNs) {
+        callCount++;
+        if (latencyNs - minLatenciesNs.merge(call, latencyNs, Math::min) >= delayThresholdNs) {
+            delayedCallCount++;
+        }
+        long nowNs = clockNs.getAsLong();
+        if (nowNs - intervalStartNs >= THRESHOLDS_PER_INTERVAL * delayThresholdNs) {
+            adjustLimit();
+            intervalStartNs = nowNs;
+            callCount = 0;
+            delayedCallCount = 0;
+            hasReachedLimit = false;
+            notifyAll();
+        }
+    }
+
+    private void adjustLimit() {
+        if (delayedCallCount <= MAX_DELAYED_SHARE * callCount) {
+            // A limit that was never reached is untested, and would admit a burst after the next delay.
+            limit = hasReachedLimit ? Math.min(maxLimit, limit * increaseFactor) : limit;
+        } else if (inFlightCount < limit + 1) {
+            // Otherwise the previous decrease has not yet taken effect.
+            limit = Math.max(minLimit, limit * DECREASE_FACTOR);
+            increaseFactor = INCREASE_FACTOR;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.effectcert.experiment.workload;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.experiment.workflow.CallListener.Call;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class LoadPacerTest {
+    private static final int HOST_COUNT = 200;
+    private static final int MAX_IN_FLIGHT = 16 * HOST_COUNT;
+
+    private long timeNs;
+    private int inFlightCount;
+    private final LoadPacer pacer = new LoadPacer(HOST_COUNT, 16, Duration.ofMillis(100), () -> timeNs);
+
+    @Test
+    void shouldReachTheProfileLimitOnAFastMachine() {
+        assertThat(runIntervals(10, count -> count / 100))
+                .startsWith(2 * HOST_COUNT)
+                .endsWith(MAX_IN_FLIGHT)
+                .isSorted();
+    }
+
+    @Test
+    void shouldNotSlowDownForLatencyThatDoesNotDependOnTheLoad() {
+        assertThat(runIntervals(10, _ -> 400)).endsWith(MAX_IN_FLIGHT);
+    }
+
+    @Test
+    void shouldKeepTheQueueingDelayOfASmallMachineNearTheThreshold() {
+        pacer.onCallAnswered(Call.STATUS, 0);
+
+        // 1,000 workflows in flight give a delay of 100 ms.
+        assertThat(runIntervals(60, count -> count / 10).subList(10, 60))
+                .allMatch(count -> count > 650 && count < 1150);
+    }
+
+    @Test
+    void shouldContinueUnderExternalNoiseAndRecoverAfterIt() {
+        runIntervals(10, _ -> 1);
+
+        assertThat(runIntervals(30, _ -> 500)).endsWith(HOST_COUNT / 2);
+        assertThat(runIntervals(50, _ -> 1)).endsWith(MAX_IN_FLIGHT);
+    }
+
+    @Test
+    void shouldNotRaiseALimitThatWasNeverReached() {
+        for (int interval = 0; interval < 10; interval++) {
+            endInterval(1);
+        }
+
+        assertThat(runIntervals(1, _ -> 1)).containsExactly(2 * HOST_COUNT);
+    }
+
+    /** Replaces all workflows in each interval, and returns how many were in flight. */
+    private List<Integer> runIntervals(int intervalCount, IntToLongFunction latencyMsByCount) {
+        List<Integer> counts = new ArrayList<>();
+        for (int interval = 0; interval < intervalCount; interval++) {
+            for (; inFlightCount > 0; inFlightCount--) {
+                pacer.releaseSlot();
+            }
+            while (pacer.tryAcquireSlot()) {
+                inFlightCount++;
+            }
+            counts.add(inFlightCount);
+            endInterval(latencyMsByCount.applyAsLong(inFlightCount));
+        }
+        return counts;
+    }
+
+    private void endInterval(long latencyMs) {
+        timeNs += MILLISECONDS.toNanos(300);
+        pacer.onCallAnswered(Call.STATUS, MILLISECONDS.toNanos(latencyMs));
+    }
+}

@@ -1,0 +1,81 @@
+package dev.effectcert.proxy.monitor;
+
+import dev.effectcert.proxy.ConnectionObserver;
+import dev.effectcert.proxy.LinkKind;
+import dev.effectcert.proxy.framing.Request;
+import io.netty.buffer.ByteBuf;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Turns the traffic of one connection into the observations of its {@link LinkMonitor}. Confined to its event loop. */
+final class ConnectionMonitor implements ConnectionObserver {
+    private final LinkMonitor host;
+    private final LinkKind kind;
+    private final WorkflowIdScanner outgoingScanner;
+    private final WorkflowIdScanner incomingScanner;
+    private final SequencedMap<Request, Long> startTimesNs = new LinkedHashMap<>();
+
+    private long lastOutgoingNs;
+    private long lastIncomingNs;
+    private long lastReplyNs = Long.MIN_VALUE;
+
+    ConnectionMonitor(LinkMonitor host, LinkKind kind) {
+        this.host = host;
+        this.kind = kind;
+        outgoingScanner = new WorkflowIdScanner(workflow -> host.bounds.noteMessage(workflow, lastOutgoingNs));
+        incomingScanner = new WorkflowIdScanner(workflow -> host.bounds.noteMessage(workflow, findEarliestGrantNs()));
+        lastOutgoingNs = host.getTimeNs();
+        lastIncomingNs = lastOutgoingNs;
+    }
+
+    @Override
+    public void onData(boolean fromClient, ByteBuf data) {
+        if (fromClient != (kind == LinkKind.INCOMING_PEER)) {
+            lastOutgoingNs = host.getTimeNs();
+            host.noteTraffic();
+            data.forEachByte(outgoingScanner);
+        } else {
+            data.forEachByte(incomingScanner);
+            lastIncomingNs = host.getTimeNs();
+        }
+    }
+
+    /** A grant precedes the message that reports it, but not the request for it. A push has only earlier traffic. */
+    private long findEarliestGrantNs() {
+        return startTimesNs.isEmpty()
+                ? Math.min(lastOutgoingNs, lastIncomingNs)
+                : startTimesNs.firstEntry().getValue();
+    }
+
+    @Override
+    public void onRequestStarted(Request request) {
+        startTimesNs.put(request, lastOutgoingNs);
+        // A claim link carries no renewal, and its waits are mostly for the locks of racers that the harness holds.
+        if (kind != LinkKind.CLAIM) {
+            host.delays.onRequestStarted(request);
+        }
+    }
+
+    @Override
+    public void onRequestEnded(Request request) {
+        startTimesNs.remove(request);
+        lastReplyNs = lastIncomingNs;
+        if (kind != LinkKind.CLAIM) {
+            host.delays.onRequestEnded(request);
+        }
+    }
+
+    @Override
+    public void onClosed(CloseCause cause) {
+        if (kind == LinkKind.INCOMING_PEER || (cause != CloseCause.SERVER && cause != CloseCause.REFUSED)) {
+            return;
+        }
+        boolean isRequestPending =
+                cause == CloseCause.REFUSED || startTimesNs.keySet().stream().anyMatch(Request::isFramed);
+        // An orderly end directly follows a final reply, as in HTTP/1.0, or the host's own last message.
+        boolean isOrderly = startTimesNs.isEmpty() && host.isRecent(Math.max(lastReplyNs, lastOutgoingNs));
+        if (isRequestPending || !isOrderly) {
+            host.recordClosure(isRequestPending);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.effectcert.proxy.monitor;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.proxy.ConnectionObserver;
+import dev.effectcert.proxy.LinkKind;
+import dev.effectcert.proxy.LinkObserver;
+import dev.effectcert.proxy.LinkTarget;
+import java.time.Duration;
+
+/**
+ * Records what the links of one incarnation show: its waits, the workflows that it can have claimed, and the connections
+ * that a service closed. Thread-safe.
+ */
+public final class LinkMonitor implements LinkObserver {
+    final ServiceDelayMonitor delays;
+    final ClaimBounds bounds;
+
+    private final Sender sender;
+    private final Recorder recorder;
+    private final long delayThresholdNs;
+    private final Runnable trafficListener;
+
+    private volatile boolean isStopped;
+
+    /**
+     * Creates the monitor of {@code sender}.
+     *
+     * @param maxRecordInterval how often a wait that continues is recorded
+     * @param trafficListener runs on the event loop whenever the host has sent data
+     */
+    public LinkMonitor(
+            Sender sender,
+            Recorder recorder,
+            Duration delayThreshold,
+            Duration maxRecordInterval,
+            Runnable trafficListener) {
+        this.sender = sender;
+        this.recorder = recorder;
+        this.trafficListener = trafficListener;
+        delayThresholdNs = delayThreshold.toNanos();
+        delays = new ServiceDelayMonitor(sender, delayThreshold, maxRecordInterval, recorder);
+        bounds = new ClaimBounds(sender, recorder);
+    }
+
+    @Override
+    public ConnectionObserver observeConnection(LinkKind kind, LinkTarget target) {
+        return new ConnectionMonitor(this, kind);
+    }
+
+    /** Starts to profile the host's requests. Its executor has just reached the gate of {@code step}, under no fault. */
+    public RequestProfile startProfile(int step) {
+        RequestProfile profile = new RequestProfile(sender, step, recorder, delays);
+        delays.addProfile(profile);
+        return profile;
+    }
+
+    /** Must be called once per {@code delayThreshold}. */
+    public void recordDueWaits() {
+        delays.recordDueWaits();
+    }
+
+    /** Records the waits that have not ended, which a seal would otherwise leave out. */
+    public void recordOpenWaits() {
+        delays.recordOpenWaits();
+    }
+
+    /** Called when the incarnation has exited. */
+    public void stopMonitoring() {
+        isStopped = true;
+        delays.stopMonitoring();
+    }
+
+    long getTimeNs() {
+        return recorder.getTimeNs();
+    }
+
+    boolean isRecent(long timeNs) {
+        return getTimeNs() - timeNs < delayThresholdNs;
+    }
+
+    void noteTraffic() {
+        trafficListener.run();
+    }
+
+    void recordClosure(boolean isRequestPending) {
+        if (!isStopped) {
+            recorder.recordEvent(new ConnectionClosed(sender, isRequestPending));
+        }
+    }
+}
