@@ -24,6 +24,11 @@ public final class CredentialGenerator {
         new FieldChecks(lab.path().toString())
                 .require(!lab.config().coordinators().isEmpty(), "coordinators", "must have at least one entry");
         CredentialFiles files = new CredentialFiles(lab);
+        requireCounterpart(
+                files,
+                files.getFile(CredentialFiles.PUBLIC_KEY),
+                files.getFile(CredentialFiles.SIGNING_KEY),
+                "move public-key.pem elsewhere to generate a new key pair; earlier verdicts verify only with the old public key");
         if (lab.config().tls()) {
             validateKeyPairs(files);
         }

@@ -42,6 +42,7 @@ class CredentialGeneratorTest {
 
     @ParameterizedTest
     @CsvSource({
+        "signing-key.pem, signing-key.pem",
         "ca.crt, ca.crt",
         "ca.crt ca.key, ca.crt",
         "ca.key nodes/a0.crt nodes/a0.key, ca.key",
