@@ -7,6 +7,8 @@ import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +22,19 @@ import org.slf4j.LoggerFactory;
 record AgentGroup(List<AgentHandle> agents, Duration timeout) {
     private static final Logger LOG = LoggerFactory.getLogger(AgentGroup.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Leaves out the agents that have been silent for a whole timeout and still are, so that none is awaited twice. */
+    AgentGroup excludeSilent() throws InterruptedException {
+        new AgentGroup(agents.stream().filter(AgentHandle::isSilent).toList(), PROBE_TIMEOUT).probeAgents();
+        return new AgentGroup(agents.stream().filter(agent -> !agent.isSilent()).toList(), timeout);
+    }
+
+    /** Updates {@link AgentHandle#isSilent}. A refusal is a response too. */
+    void probeAgents() throws InterruptedException {
+        callAgents(AgentHandle::pollProgress, _ -> {});
+    }
 
     AgentGroup selectRange(int fromIndex, int toIndex) {
         return new AgentGroup(agents.subList(fromIndex, toIndex), timeout);
@@ -47,36 +62,48 @@ record AgentGroup(List<AgentHandle> agents, Duration timeout) {
 
     private <R> List<R> callAgents(Function<AgentHandle, R> call, Consumer<String> problemHandler)
             throws InterruptedException {
-        List<Future<R>> futures = ParallelCalls.callTargets(agents, timeout, agent -> retryCall(agent, call));
+        Map<AgentHandle, String> refusals = new ConcurrentHashMap<>();
+        List<Future<R>> futures = ParallelCalls.callTargets(agents, timeout, agent -> retryCall(agent, call, refusals));
         futures.forEach(AgentGroup::checkEpoch);
         List<R> results = new ArrayList<>();
         for (int index = 0; index < futures.size(); index++) {
             Future<R> future = futures.get(index);
-            String name = "agent " + agents.get(index).getIndex();
+            AgentHandle agent = agents.get(index);
+            String name = "agent " + agent.getIndex();
+            String refusal = refusals.get(agent);
+            agent.setSilent(future.isCancelled() && refusal == null);
             switch (future.state()) {
                 case SUCCESS -> results.add(future.resultNow());
                 case FAILED ->
                     problemHandler.accept(
                             name + " failed: " + future.exceptionNow().getMessage());
                 case CANCELLED, RUNNING ->
-                    problemHandler.accept(name + " did not answer within " + Durations.format(timeout));
+                    problemHandler.accept(
+                            refusal == null
+                                    ? name + " did not answer within " + Durations.format(timeout)
+                                    : "the witness was unavailable to " + name + " for " + Durations.format(timeout)
+                                            + ": " + refusal);
             }
         }
         return results;
     }
 
-    private static <R> R retryCall(AgentHandle agent, Function<AgentHandle, R> call) throws InterruptedException {
+    /** {@code refusals} holds the agent's last response for as long as that is a 503. */
+    private static <R> R retryCall(AgentHandle agent, Function<AgentHandle, R> call, Map<AgentHandle, String> refusals)
+            throws InterruptedException {
         while (true) {
             try {
                 return call.apply(agent);
-            } catch (NoResponseException | HttpStatusException e) {
+            } catch (NoResponseException _) {
+                refusals.remove(agent);
+            } catch (HttpStatusException e) {
                 // An agent answers 503 while its seal waits for the witness.
-                if (e instanceof HttpStatusException refusal
-                        && refusal.getStatus() != HttpURLConnection.HTTP_UNAVAILABLE) {
+                if (e.getStatus() != HttpURLConnection.HTTP_UNAVAILABLE) {
                     throw e;
                 }
-                Thread.sleep(RETRY_INTERVAL);
+                refusals.put(agent, String.valueOf(e.getMessage()));
             }
+            Thread.sleep(RETRY_INTERVAL);
         }
     }
 

@@ -12,6 +12,8 @@ final class AgentHandle {
     private final long epoch;
     private volatile RunEvent.@Nullable ClockMarker previousPoll;
 
+    private volatile boolean isSilent;
+
     AgentHandle(int index, AgentClient client, long epoch) {
         this.index = index;
         this.client = client;
@@ -24,6 +26,15 @@ final class AgentHandle {
 
     AgentClient getClient() {
         return client;
+    }
+
+    /** Returns whether the last call timed out without any response. */
+    boolean isSilent() {
+        return isSilent;
+    }
+
+    void setSilent(boolean isSilent) {
+        this.isSilent = isSilent;
     }
 
     Progress pollProgress() {

@@ -15,6 +15,7 @@ final class ProgressReporter {
     private final Consumer<RunProgress> listener;
     private final ObjLongConsumer<Phase> effectListener;
     private Progress.Counts totals = RunProgress.STARTING.counts();
+    private boolean isPublished;
 
     /** {@code effectListener} gets the phase and the number of effects after each poll of the agents. */
     ProgressReporter(Consumer<RunProgress> listener, ObjLongConsumer<Phase> effectListener) {
@@ -31,12 +32,16 @@ final class ProgressReporter {
         effectListener.accept(phase, totals.effects());
     }
 
+    /** Has no effect after {@link #reportPublished}. */
     void reportStage(String stage) {
-        listener.accept(new RunProgress(stage, totals, null, null));
+        if (!isPublished) {
+            listener.accept(new RunProgress(stage, totals, null, null));
+        }
     }
 
     void reportPublished(Outcome outcome) {
-        listener.accept(new RunProgress("reporting", totals, null, outcome));
+        isPublished = true;
+        listener.accept(RunProgress.createPublished(totals, outcome));
     }
 
     /** The healing phase lasts until the experiments have ended. */

@@ -40,8 +40,6 @@ public final class RunExecution implements AutoCloseable {
     public static final String EVIDENCE_DIRECTORY = "evidence";
     public static final String LOG_DIRECTORY = "logs";
 
-    private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(10);
-
     private final CoordinatorContext context;
     private final RegistryClient registry;
     private final RunRegistration registration;
@@ -100,7 +98,10 @@ public final class RunExecution implements AutoCloseable {
      */
     public RunResult executeRun() throws IOException, InterruptedException {
         try {
-            registry.createRun(context.epoch(), registration);
+            // Another harness version may have encoded an equal registration with other bytes.
+            if (registry.getRun(run.runId()).filter(registration::equals).isEmpty()) {
+                registry.createRun(context.epoch(), registration);
+            }
             return reportPublished(registry.getVerdict(run.runId()).isEmpty() ? publishVerdict() : null);
         } catch (RegistryUnavailableException e) {
             return reportUnpublished("the registry cannot be reached (" + e.getMessage() + ")");
@@ -180,6 +181,7 @@ public final class RunExecution implements AutoCloseable {
     private RunResult reportPublished(@Nullable Bundle judgedEvidence) throws IOException, InterruptedException {
         byte[] verdictJson = registry.getVerdict(run.runId()).orElseThrow();
         Verdict verdict = Verdict.decodeJson(verdictJson);
+        files.recordPublication(verdict);
         reporter.reportPublished(verdict.outcome());
         Bundle evidence = judgedEvidence != null ? judgedEvidence : restoreEvidence();
         String abortCause = Checkpoint.loadFrom(registry, run.runId())
@@ -187,29 +189,26 @@ public final class RunExecution implements AutoCloseable {
                 .map(Progress.Failure::message)
                 .orElse(null);
         RunOutput.writeFiles(outputDirectory, evidence, verdictJson, context.signingKey(), files.getCommands());
-        AgentGroup availableAgents = downloadLogs();
+        List<String> missingLogs = collectLogs();
         RunResult result = new RunResult(verdict, true, abortCause);
-        files.saveResults(result);
-        availableAgents.sendToAvailable(agent -> agent.getClient().releaseRun());
+        boolean hasOlderRules = verdict.rulesVersion() < Verdict.RULES_VERSION && !UnjudgedVerdict.isAbandoned(verdict);
+        files.saveResults(
+                result,
+                hasOlderRules ? SharedJudge.runJudgment(() -> judgeAsSuccessor(evidence)) : verdict,
+                missingLogs);
+        agents.excludeSilent().sendToAvailable(agent -> agent.getClient().releaseRun());
         return result;
     }
 
     private RunResult reportUnpublished(String cause) throws IOException, InterruptedException {
         Verdict verdict = UnpublishedVerdict.writeVerdict(
                 outputDirectory, run, plan, registration.submittedAt(), cause, files.getCommands());
-        downloadLogs();
+        collectLogs();
         return new RunResult(verdict, false, null);
     }
 
-    /** Returns the agents that are available. Only those get the long timeout of a transfer. */
-    private AgentGroup downloadLogs() throws InterruptedException {
-        List<AgentHandle> available = agents.callAvailable(agent -> {
-            agent.pollProgress();
-            return agent;
-        });
-        new AgentGroup(available, TRANSFER_TIMEOUT)
-                .sendToAvailable(agent -> agent.getClient().downloadLogs(outputDirectory.resolve(LOG_DIRECTORY)));
-        return new AgentGroup(available, agents.timeout());
+    private List<String> collectLogs() throws IOException, InterruptedException {
+        return new LogCollector(agents, outputDirectory.resolve(LOG_DIRECTORY)).collectLogs();
     }
 
     static Verdict addTotalTime(Verdict verdict, Instant submittedAt) {

@@ -6,9 +6,11 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.transport.Address;
+import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** Where the build of one run comes from, and where its results go. Every method is idempotent. */
@@ -29,11 +31,20 @@ public interface RunFiles {
     /** Called before publication, because a second export of incomplete evidence may differ from the judged one. */
     void saveEvidence(Bundle evidence) throws IOException, InterruptedException;
 
+    /** Called with the registry's verdict, which is signed only if this returns. */
+    void recordPublication(Verdict verdict) throws IOException, InterruptedException;
+
     /** Opens, in the output directory, the evidence that an earlier execution saved, if there is any. */
     Optional<Bundle> restoreEvidence() throws IOException, InterruptedException;
 
-    /** Called with a complete output directory, before the agents delete their logs. */
-    void saveResults(RunResult result) throws IOException, InterruptedException;
+    /**
+     * Called with a complete output directory, before the agents delete their logs.
+     *
+     * @param currentVerdict what this version's rules make of the evidence; the published verdict unless that has older rules
+     * @param missingLogs one sentence for each agent whose logs are incomplete
+     */
+    void saveResults(RunResult result, Verdict currentVerdict, List<String> missingLogs)
+            throws IOException, InterruptedException;
 
     /** A run on one machine: the build runs in place, and the output directory is the only copy of the results. */
     record Local(String engine, Path buildDirectory, Path outputDirectory) implements RunFiles {
@@ -69,6 +80,9 @@ public interface RunFiles {
         }
 
         @Override
-        public void saveResults(RunResult result) {}
+        public void recordPublication(Verdict verdict) {}
+
+        @Override
+        public void saveResults(RunResult result, Verdict currentVerdict, List<String> missingLogs) {}
     }
 }

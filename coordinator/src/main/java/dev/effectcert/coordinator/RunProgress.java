@@ -21,4 +21,8 @@ public record RunProgress(
     /** The progress before any agent has been polled. */
     public static final RunProgress STARTING =
             new RunProgress("starting", new Progress.Counts(0, 0, 0, 0, 0), null, null);
+
+    public static RunProgress createPublished(Progress.Counts counts, Outcome outcome) {
+        return new RunProgress("reporting", counts, null, outcome);
+    }
 }

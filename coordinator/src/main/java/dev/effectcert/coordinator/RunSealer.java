@@ -63,7 +63,8 @@ record RunSealer(
         reporter.reportStage("aborting");
         String harnessFailure = cause.kind() == Progress.Failure.Kind.HARNESS ? cause.message() : null;
         List<StreamSeal> seals = new ArrayList<>();
-        agents.callAvailable(agent -> agent.getClient().forceSeal(harnessFailure))
+        agents.excludeSilent()
+                .callAvailable(agent -> agent.getClient().forceSeal(harnessFailure))
                 .forEach(seals::addAll);
 
         List<StreamId> openStreams = new ArrayList<>(run.listStreams());

@@ -59,6 +59,20 @@ class PhaseDriverTest {
     }
 
     @Test
+    void shouldBlameTheWitnessWhenAnAgentCannotSealWithoutAMajority() {
+        second = new FakeAgent(1) {
+            @Override
+            public boolean prepareSeal() {
+                throw new HttpStatusException(503, "no majority of witness replicas answered");
+            }
+        };
+
+        assertThatThrownBy(() -> createDriver().driveToSeal())
+                .hasMessageContainingAll("the witness was unavailable", "no majority")
+                .hasMessageNotContaining("did not answer");
+    }
+
+    @Test
     void shouldResumeWhenPredecessorAdvancedOnlyOneAgent() throws Exception {
         List<Phase> phasesThroughLoad = Stream.of(Phase.values())
                 .filter(phase -> phase.compareTo(Phase.LOAD) <= 0)

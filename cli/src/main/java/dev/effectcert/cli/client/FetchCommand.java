@@ -3,7 +3,10 @@ package dev.effectcert.cli.client;
 import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.OutputDirectories;
 import dev.effectcert.cli.terminal.RunSummary;
+import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunResult;
+import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.protocol.InvalidInputException;
@@ -11,7 +14,9 @@ import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +26,8 @@ import picocli.CommandLine.Parameters;
         name = "fetch",
         description = "Downloads the output directory of a finished lab run. Exits 0 whatever the outcome.")
 public final class FetchCommand extends ClientCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
     @Parameters(paramLabel = "RUN_ID", description = "The run to download.")
     String runId = "";
 
@@ -34,6 +41,10 @@ public final class FetchCommand extends ClientCommand {
     @Override
     protected int callLab(LabClient client) throws IOException, InterruptedException {
         RunStatus run = shouldWait ? RunWatcher.watchRun(client, client.getRun(runId)) : client.getRun(runId);
+        while (run.state() == RunState.PUBLISHED) {
+            Thread.sleep(POLL_INTERVAL);
+            run = client.getRun(run.runId());
+        }
         if (run.completion() == null) {
             throw new InvalidInputException(
                     "run " + run.runId() + " is " + run.state().getCode() + ", so it has no results");
@@ -52,9 +63,12 @@ public final class FetchCommand extends ClientCommand {
             throws IOException, InterruptedException {
         client.fetchResults(run, directory);
         Verdict verdict = Verdict.decodeJson(Files.readAllBytes(directory.resolve("verdict.json")));
-        RunResult result = new RunResult(
-                verdict, true, Objects.requireNonNull(run.completion()).abortCause());
+        Completion completion = Objects.requireNonNull(run.completion());
+        RunResult result = new RunResult(verdict, true, completion.abortCause());
         return RunSummary.formatSummary(result, directory)
+                + completion.warnings().stream()
+                        .map(warning -> "Warning: " + TerminalText.escapeControls(warning) + "\n")
+                        .collect(Collectors.joining())
                 + (run.evidencePurged() ? "The evidence and logs have been purged from the lab.\n" : "");
     }
 }

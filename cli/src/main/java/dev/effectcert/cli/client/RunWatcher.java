@@ -6,6 +6,7 @@ import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.client.LabClient;
+import dev.effectcert.verdict.Outcome;
 import java.io.IOException;
 import java.util.Objects;
 
@@ -34,11 +35,18 @@ final class RunWatcher {
         } else if (run.queuePosition() != null) {
             printNotice("Run " + run.runId() + " is at position " + run.queuePosition() + " in the queue");
         } else if (completion != null && completion.rerunId() != null) {
-            printNotice("Run %s could not be judged, and is repeated as %s: %s"
+            String cause = completion.outcome() == Outcome.RUNNER_BLOCKED
+                    ? "could not be judged"
+                    : "spans an upgrade of the lab";
+            printNotice("Run %s %s, and is repeated as %s: %s"
                     .formatted(
                             run.runId(),
+                            cause,
                             completion.rerunId(),
                             Objects.requireNonNullElse(completion.abortCause(), completion.summary())));
+        }
+        if (completion != null) {
+            completion.warnings().forEach(warning -> printNotice("Run " + run.runId() + ": " + warning));
         }
         if (run.progress() != null) {
             printer.accept(run.progress());

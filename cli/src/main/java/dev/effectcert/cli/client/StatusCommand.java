@@ -1,5 +1,6 @@
 package dev.effectcert.cli.client;
 
+import dev.effectcert.cli.EnvironmentException;
 import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.lab.api.BuildHistory;
 import dev.effectcert.lab.api.LabStatus;
@@ -38,6 +39,10 @@ public final class StatusCommand extends ClientCommand {
     protected int callLab(LabClient client) throws IOException, InterruptedException {
         if (subject == null) {
             LabStatus lab = client.getLab();
+            if (lab.problem() != null) {
+                printResult(Map.of("lab", lab), StatusText.formatLab(lab));
+                throw new EnvironmentException(lab.problem());
+            }
             List<RunStatus> runs =
                     client.listRuns(new RunQuery(team, null, null, null, limit)).runs();
             printResult(

@@ -108,6 +108,7 @@ final class StatusText {
             fields.put("Verdict", completion.summary());
             fields.put("Aborted", completion.abortCause());
             fields.put("Rerun", completion.rerunId());
+            fields.put("Warning", completion.warnings().isEmpty() ? null : String.join(" ", completion.warnings()));
             fields.put("Evidence", run.evidencePurged() ? "purged" : null);
         }
         return formatTable(fields.entrySet().stream()
@@ -140,8 +141,7 @@ final class StatusText {
             state = completion.outcome().getCode()
                     + (completion.outcome() == Outcome.PASS && !completion.certifying() ? ", not certifying" : "");
         } else if (progress != null && progress.outcome() != null) {
-            state += ", " + progress.stage() + ", published "
-                    + progress.outcome().getCode();
+            state = progress.outcome().getCode() + ", " + state + ", " + progress.stage();
         } else if (progress != null) {
             state += ", " + progress.stage() + ", "
                     + TerminalText.formatCount(progress.counts().effects()) + " effects";

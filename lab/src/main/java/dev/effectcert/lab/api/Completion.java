@@ -1,14 +1,21 @@
 package dev.effectcert.lab.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Verdict;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The summary of a published verdict.
  *
  * @param abortCause why the run was sealed early; it may quote an engine's log
- * @param rerunId the run that the lab queued because this one could not be judged
+ * @param rerunId the run that the lab queued because this one could not be judged, or not by the current rules
+ * @param warnings what the results lack, and why the verdict may be outdated
  */
 public record Completion(
         Instant finishedAt,
@@ -17,4 +24,55 @@ public record Completion(
         String summary,
         String evidenceDigest,
         @Nullable String abortCause,
-        @Nullable String rerunId) {}
+        @Nullable String rerunId,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<String> warnings) {
+    // An engine's text must not make the run's record too large for the registry.
+    private static final int MAX_TEXT_LENGTH = 8192;
+    private static final int MAX_WARNING_LENGTH = 512;
+    private static final int MAX_WARNINGS = 32;
+
+    public Completion {
+        summary = truncateText(summary, MAX_TEXT_LENGTH);
+        abortCause = abortCause == null ? null : truncateText(abortCause, MAX_TEXT_LENGTH);
+        warnings = warnings.stream()
+                .limit(MAX_WARNINGS)
+                .map(text -> truncateText(text, MAX_WARNING_LENGTH))
+                .toList();
+    }
+
+    public static Completion summarizeVerdict(
+            Verdict verdict, @Nullable String abortCause, @Nullable String rerunId, List<String> warnings) {
+        return new Completion(
+                Instant.now(),
+                verdict.outcome(),
+                verdict.certifying(),
+                verdict.summary(),
+                verdict.evidenceDigest(),
+                abortCause,
+                rerunId,
+                warnings);
+    }
+
+    public Completion withWarning(String warning) {
+        return new Completion(
+                finishedAt,
+                outcome,
+                certifying,
+                summary,
+                evidenceDigest,
+                abortCause,
+                rerunId,
+                Stream.concat(Stream.of(warning), warnings.stream()).toList());
+    }
+
+    public Completion withRerunId(@Nullable String newRerunId) {
+        return new Completion(
+                finishedAt, outcome, certifying, summary, evidenceDigest, abortCause, newRerunId, warnings);
+    }
+
+    private static String truncateText(String text, int maxLength) {
+        return text.substring(0, Math.min(text.length(), maxLength));
+    }
+}

@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum RunState {
     QUEUED,
     RUNNING,
+    /** The verdict is final. The reports and logs are not stored yet. */
+    PUBLISHED,
     /** The verdict is published and the results are stored. A run that is cancelled while it runs also ends here. */
     FINISHED,
     /** The run was cancelled in the queue, so it has no verdict. */
@@ -13,6 +15,10 @@ public enum RunState {
 
     public boolean isFinal() {
         return this == FINISHED || this == CANCELLED;
+    }
+
+    public boolean holdsAgents() {
+        return this == RUNNING || this == PUBLISHED;
     }
 
     public String getCode() {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt 1 for a submitted run, and one more for each rerun
  * @param queuePosition the expected order of admission among all teams' queued runs, from 1
  * @param hostsByAgent empty until the run is admitted
- * @param progress present while the run is running
+ * @param progress present while the run is running or published
  * @param problem a failure or a shortage of the lab that delays the run, or why the lab cancelled it
  */
 public record RunStatus(

@@ -5,6 +5,7 @@ import dev.effectcert.lab.api.BuildHistory;
 import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.LabStatus;
+import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.api.ResultFile;
 import dev.effectcert.lab.api.RunPage;
 import dev.effectcert.lab.api.RunQuery;
@@ -163,6 +164,16 @@ public final class LabClient implements AutoCloseable {
                 RunStatus.class);
     }
 
+    /** Lists what a rollback of the registry has lost. Admin only. */
+    public List<LostWrite> listLostWrites() throws IOException, InterruptedException {
+        return callRollbackApi("GET", "/rollback");
+    }
+
+    /** Restarts a lab after a rollback of its registry, and returns what was lost. Admin only. */
+    public List<LostWrite> acceptRollback() throws IOException, InterruptedException {
+        return callRollbackApi("POST", "/rollback/accept");
+    }
+
     @Override
     public void close() {
         connection.close();
@@ -210,6 +221,12 @@ public final class LabClient implements AutoCloseable {
                 throw new IOException(e.getMessage(), e);
             }
         }
+    }
+
+    private List<LostWrite> callRollbackApi(String method, String path) throws IOException, InterruptedException {
+        return List.of(Json.decode(
+                connection.sendRequest(method, path, BodyPublishers.noBody(), null, TRANSFER_TIMEOUT),
+                LostWrite[].class));
     }
 
     private static String getRunPath(String runId) {

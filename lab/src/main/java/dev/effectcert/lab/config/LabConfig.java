@@ -57,6 +57,11 @@ public record LabConfig(
         return listShardAddresses().getFirst();
     }
 
+    /** Lists the nodes that keep receipts, which are all but the registry's members. */
+    public List<Address> listReceiptHolders() {
+        return listAddresses(listNodes()).stream().skip(WITNESSES_PER_SHARD).toList();
+    }
+
     public List<URI> listApiUrls() {
         return coordinators.stream()
                 .map(node -> URI.create((tls ? "https://" : "http://") + node.apiAddress()))

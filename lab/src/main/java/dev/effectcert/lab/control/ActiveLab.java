@@ -8,10 +8,15 @@ import dev.effectcert.lab.config.LabLimits;
 import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.BuildStore;
 import dev.effectcert.lab.queue.RegistrySession;
+import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StorageQuota;
+import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.lab.store.BundleStore;
+import dev.effectcert.registry.RegistryClient;
+import dev.effectcert.transport.JsonClient;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Verdict;
 import dev.effectcert.witness.WitnessClient;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +49,7 @@ public final class ActiveLab implements AutoCloseable {
         WitnessClient witness = new WitnessClient(
                 setup.vertx(), setup.credentials(), setup.config().createTopology());
         coordinatorName = setup.name();
+        recordPublications(store, setup.registry());
         lab = new LabContext(
                 setup.config(),
                 setup.harnessVersion(),
@@ -55,6 +61,12 @@ public final class ActiveLab implements AutoCloseable {
                 setup.archives(),
                 new BundleStore(setup.archives(), witness, limits.outageTimeout(), setup.scratchDirectory()),
                 new NodeMonitor(setup.config(), context, store),
+                new RollbackDetector(
+                        new JsonClient(setup.vertx(), setup.credentials()),
+                        setup.config().listReceiptHolders(),
+                        session,
+                        store,
+                        limits.leaseTimeout().dividedBy(2)),
                 setup.scratchDirectory());
         buildIntake = new BuildIntake(lab);
         runIntake = new RunIntake(lab);
@@ -78,6 +90,10 @@ public final class ActiveLab implements AutoCloseable {
         return results;
     }
 
+    public RollbackDetector getRollbackDetector() {
+        return lab.rollbacks();
+    }
+
     public TeamRuns getRuns(String team) {
         return new TeamRuns(lab.store(), scheduler, team);
     }
@@ -92,7 +108,8 @@ public final class ActiveLab implements AutoCloseable {
                 lab.nodes().listNodes(),
                 lab.quota().listUsage().stream()
                         .filter(usage -> LabConfig.canAccess(team, usage.team()))
-                        .toList());
+                        .toList(),
+                lab.rollbacks().findProblem().orElse(null));
     }
 
     public long countVerdicts(Outcome outcome) {
@@ -123,5 +140,13 @@ public final class ActiveLab implements AutoCloseable {
         scheduler.close();
         maintenanceTasks.forEach(PeriodicTask::close);
         lab.nodes().close();
+        lab.rollbacks().close();
+    }
+
+    /** A predecessor may have ended between publishing a verdict and updating the run's record. */
+    private static void recordPublications(RunStore store, RegistryClient registry) {
+        for (RunRecord run : store.listRuns(RunState.RUNNING).toList()) {
+            registry.getVerdict(run.getId()).ifPresent(json -> store.recordPublication(Verdict.decodeJson(json)));
+        }
     }
 }

@@ -17,6 +17,9 @@ record ArchiveMaintenance(LabContext lab) {
 
     /** Neither a purge nor an expiry is ever undone, so a deposed coordinator deletes nothing that is needed. */
     void maintainArchives() throws InterruptedException {
+        if (lab.rollbacks().findProblem().isPresent()) {
+            return;
+        }
         lab.builds().expireBuilds(Instant.now().minus(lab.config().limits().buildRetention()));
         lab.archives()
                 .repairReplicas(

@@ -10,8 +10,10 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
+import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
@@ -25,10 +27,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,8 +38,6 @@ import org.slf4j.LoggerFactory;
 final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivedRunFiles.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-    // An engine's text must not make the run's record too large for the registry.
-    private static final int MAX_TEXT_LENGTH = 8192;
 
     private final LabContext lab;
     private final RunSpec spec;
@@ -93,6 +93,12 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
 
     @Override
     public void saveEvidence(Bundle evidence) throws IOException, InterruptedException {
+        if (lab.store().getRun(spec.runId()).getState() != RunState.RUNNING) {
+            // Only a new epoch reads the registry again.
+            lab.session().closeSession();
+            throw new IOException("the registry has lost the verdict of run " + spec.runId());
+        }
+        confirmReceipts();
         String digest = lab.bundles().storeBundle(evidence, outputDirectory);
         long byteCount = PathUtils.sizeOfDirectory(evidenceDirectory);
         lab.store().updateRun(spec.runId(), run -> run.withEvidence(new Archive(digest, byteCount)));
@@ -106,19 +112,29 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
-    public void saveResults(RunResult result) throws IOException, InterruptedException {
+    public void recordPublication(Verdict verdict) throws IOException {
+        lab.store().recordPublication(verdict);
+        confirmReceipts();
+    }
+
+    @Override
+    public void saveResults(RunResult result, Verdict currentVerdict, List<String> missingLogs)
+            throws IOException, InterruptedException {
         Archive reports = new Archive(storeReports(), Files.size(scratch.resolve("reports.zip")));
         Verdict verdict = result.verdict();
-        String abortCause = result.abortCause();
+        Optional<String> upgradeWarning = OutdatedVerdicts.findWarning(verdict, currentVerdict, lab.harnessVersion());
+        boolean needsRerun = upgradeWarning.isPresent()
+                || (verdict.outcome() == Outcome.RUNNER_BLOCKED
+                        && spec.attempt() <= lab.config().limits().reruns());
         // The rerun is queued first, because no successor resumes a finished run.
-        Completion completion = new Completion(
-                Instant.now(),
-                verdict.outcome(),
-                verdict.certifying(),
-                truncateText(verdict.summary()),
-                verdict.evidenceDigest(),
-                abortCause == null ? null : truncateText(abortCause),
-                queueRerun(verdict));
+        String rerunId = needsRerun
+                ? lab.store().addRerun(spec.runId()).map(RunRecord::getId).orElse(null)
+                : null;
+        Completion completion = Completion.summarizeVerdict(
+                verdict,
+                result.abortCause(),
+                rerunId,
+                Stream.concat(upgradeWarning.stream(), missingLogs.stream()).toList());
         lab.store().updateRun(spec.runId(), run -> run.withCompletion(reports, completion));
         LOG.info(
                 "Run {} finished with the outcome {}",
@@ -131,21 +147,20 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         client.close();
     }
 
-    private @Nullable String queueRerun(Verdict verdict) {
-        boolean needsRerun = verdict.outcome() == Outcome.RUNNER_BLOCKED
-                && spec.attempt() <= lab.config().limits().reruns();
-        return needsRerun
-                ? lab.store().addRerun(spec.runId()).map(RunRecord::getId).orElse(null)
-                : null;
+    /** A node that is down must not delay every run, but the run's own agents may have returned since their last poll. */
+    private void confirmReceipts() throws IOException {
+        List<Address> agents = lab.store().getRun(spec.runId()).listShares().stream()
+                .map(Allocation.Share::address)
+                .toList();
+        lab.rollbacks()
+                .confirmRun(
+                        spec.runId(),
+                        node -> agents.contains(node) || lab.nodes().mayRespond(node));
     }
 
     private String storeReports() throws IOException, InterruptedException {
         Path archive = scratch.resolve("reports.zip");
         ZipWriter.writeDirectory(outputDirectory, file -> !file.startsWith(evidenceDirectory), archive);
         return lab.archives().storeFile(archive);
-    }
-
-    private static String truncateText(String text) {
-        return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH));
     }
 }

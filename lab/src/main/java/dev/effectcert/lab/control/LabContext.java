@@ -7,6 +7,7 @@ import dev.effectcert.lab.queue.BuildStore;
 import dev.effectcert.lab.queue.RegistrySession;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StorageQuota;
+import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.lab.store.BundleStore;
 import java.io.IOException;
@@ -28,6 +29,7 @@ record LabContext(
         ArchiveStore archives,
         BundleStore bundles,
         NodeMonitor nodes,
+        RollbackDetector rollbacks,
         Path scratchDirectory) {
     ScratchDirectory createScratch() throws IOException {
         return ScratchDirectory.createIn(scratchDirectory);

@@ -103,6 +103,7 @@ public final class LeaseKeeper {
 
     private void holdEpoch(long epoch) throws InterruptedException {
         try (ActiveLab lab = loadLab(epoch)) {
+            long renewalCount = 0;
             while (lab.isOpen()) {
                 if (!disk.isHealthy() && lab.hasHealthyStandby()) {
                     LOG.warn(
@@ -112,7 +113,13 @@ public final class LeaseKeeper {
                     return;
                 }
                 long sentNs = System.nanoTime();
-                recordLease(setup.registry().renewEpoch(epoch));
+                CoordinatorLease lease = recordLease(setup.registry().renewEpoch(epoch));
+                if (lease.renewalCount() <= renewalCount || !lease.holder().equals(setup.name())) {
+                    LOG.error(
+                            "{} ends epoch {}, because the registry was rolled back to {}", setup.name(), epoch, lease);
+                    return;
+                }
+                renewalCount = lease.renewalCount();
                 tenure = new Tenure(lab, sentNs + timeoutNs);
                 Thread.sleep(pollInterval);
             }

@@ -6,7 +6,6 @@ import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Capacity;
 import dev.effectcert.lab.api.NodeRole;
 import dev.effectcert.lab.api.NodeStatus;
-import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.node.NodeHealth;
@@ -98,6 +97,12 @@ final class NodeMonitor implements AutoCloseable {
         client.close();
     }
 
+    /** Returns false only if the node at {@code address} did not answer its last poll. */
+    boolean mayRespond(Address address) {
+        return config.listNodes().stream()
+                .noneMatch(node -> node.address().equals(address) && UNREACHABLE.equals(reports.get(node.name())));
+    }
+
     NodeHealth getHealth(NodeConfig node) {
         return reports.getOrDefault(node.name(), UNREACHABLE);
     }
@@ -119,7 +124,7 @@ final class NodeMonitor implements AutoCloseable {
     private Stream<RunRecord> listRunsOn(NodeConfig agent) {
         NodeHealth.AgentDetails details = getHealth(agent).agent();
         return Stream.concat(
-                        store.listRuns(RunState.RUNNING).map(RunRecord::getId),
+                        store.listRunsOnAgents().map(RunRecord::getId),
                         details == null ? Stream.empty() : details.runIds().stream())
                 .distinct()
                 .flatMap(runId -> store.findRun(runId).stream())

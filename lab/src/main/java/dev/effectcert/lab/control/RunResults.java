@@ -3,6 +3,7 @@ package dev.effectcert.lab.control;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.ResultFile;
+import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.lab.queue.RunArchives.Archive;
@@ -30,14 +31,14 @@ public final class RunResults {
 
     /** Returns a zip of the run's output directory without {@code evidence/}. The caller opens it at once. */
     public Path loadReports(RunRecord run) throws IOException, InterruptedException {
-        requireCompletion(run);
+        requireResults(run);
         String digest = run.archives().getReportArchiveDigest();
         return cache.loadArchive(digest, (archive, _) -> lab.archives().fetchFile(digest, archive));
     }
 
     /** Returns a zip of {@code evidence/}. The caller opens it at once. */
     public Path loadEvidence(RunRecord run) throws IOException, InterruptedException {
-        requireCompletion(run);
+        requireResults(run);
         if (run.archives().evidencePurged()) {
             throw new HttpStatusException(410, "the evidence of run " + run.getId() + " has been purged");
         }
@@ -49,6 +50,9 @@ public final class RunResults {
     }
 
     public List<ResultFile> listFiles(RunRecord run) throws IOException, InterruptedException {
+        if (run.hasLostResults()) {
+            return List.of();
+        }
         try (ZipFile zip = new ZipFile(loadReports(run).toFile())) {
             return zip.stream()
                     .map(entry -> new ResultFile(entry.getName(), entry.getSize()))
@@ -79,7 +83,9 @@ public final class RunResults {
         lab.store().updateRun(run.getId(), RunRecord::withPurgedEvidence);
         lab.bundles().deleteStreams(run.getId());
         // Last, because it stores an archive, for which full disks have no space before.
-        purgeLogs(run);
+        if (!run.hasLostResults()) {
+            purgeLogs(run);
+        }
     }
 
     void evictArchives() throws IOException {
@@ -96,7 +102,18 @@ public final class RunResults {
         }
     }
 
+    private static void requireResults(RunRecord run) {
+        requireCompletion(run);
+        if (run.hasLostResults()) {
+            throw new HttpStatusException(
+                    410, "the files of run " + run.getId() + " were lost when the lab was restored from older disks");
+        }
+    }
+
     private static Completion requireCompletion(RunRecord run) {
+        if (run.getState() == RunState.PUBLISHED) {
+            throw new HttpStatusException(503, "the files of run " + run.getId() + " are not stored yet");
+        }
         Completion completion = run.completion();
         if (completion == null) {
             throw new HttpStatusException(

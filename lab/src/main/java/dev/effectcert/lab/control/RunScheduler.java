@@ -32,8 +32,10 @@ final class RunScheduler implements AutoCloseable {
     RunScheduler(LabContext lab) {
         this.lab = lab;
         task = new PeriodicTask("scheduler", INTERVAL, () -> {
-            admitRuns();
-            startWorkers();
+            if (lab.rollbacks().findProblem().isEmpty()) {
+                admitRuns();
+                startWorkers();
+            }
         });
     }
 
@@ -74,7 +76,7 @@ final class RunScheduler implements AutoCloseable {
     private void startWorkers() {
         workers.keySet().removeIf(runId -> lab.store().getRun(runId).getState().isFinal());
         lab.store()
-                .listRuns(RunState.RUNNING)
+                .listRunsOnAgents()
                 .filter(run -> !workers.containsKey(run.getId()))
                 .forEach(run -> {
                     LOG.info("Run {} of team {} executes on {}", run.getId(), run.getTeam(), run.listShares());

@@ -126,6 +126,6 @@ final class RunWorker {
                 allocation.laneCount(),
                 config.shards().size());
         Placement placement = new Placement(StepTokens.generateKey(), config.listShardAddresses(), agents);
-        return new RunRegistration(run, placement.encodeJson(), spec.queuedAt());
+        return new RunRegistration(run, placement.encodeJson(), allocation.startedAt());
     }
 }

@@ -1,5 +1,6 @@
 package dev.effectcert.lab.control;
 
+import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.lab.api.BuildHistory;
 import dev.effectcert.lab.api.RunPage;
 import dev.effectcert.lab.api.RunQuery;
@@ -122,7 +123,18 @@ public final class TeamRuns {
     private RunStatus describeRun(RunRecord run, @Nullable Integer queuePosition, @Nullable String problem) {
         RunSpec spec = run.spec();
         Allocation allocation = run.allocation();
-        Optional<RunWorker> worker = scheduler.findWorker(run.getId()).filter(_ -> run.getState() == RunState.RUNNING);
+        Optional<RunWorker> worker =
+                scheduler.findWorker(run.getId()).filter(_ -> run.getState().holdsAgents());
+        RunProgress progress = worker.map(RunWorker::getProgress).orElse(null);
+        Outcome outcome = run.getOutcome();
+        if (outcome == null && progress != null && progress.outcome() != null) {
+            // The run was published after its record was read.
+            return describeRun(store.getRun(run.getId()), null, null);
+        }
+        if (outcome != null && run.getState() == RunState.PUBLISHED) {
+            progress = RunProgress.createPublished(
+                    Objects.requireNonNullElse(progress, RunProgress.STARTING).counts(), outcome);
+        }
         return new RunStatus(
                 run.getId(),
                 run.getState(),
@@ -133,10 +145,10 @@ public final class TeamRuns {
                 queuePosition,
                 allocation == null ? null : allocation.startedAt(),
                 run.listShares().stream().collect(Collectors.toMap(Allocation.Share::agent, Allocation.Share::hosts)),
-                worker.map(RunWorker::getProgress).orElse(null),
+                progress,
                 worker.map(RunWorker::getProblem).orElse(problem),
                 run.cancelRequested(),
-                run.completion(),
+                run.getState() == RunState.FINISHED ? run.completion() : null,
                 run.archives().evidencePurged());
     }
 }

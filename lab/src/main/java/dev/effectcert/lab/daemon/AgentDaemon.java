@@ -10,6 +10,7 @@ import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.DiskMonitor;
 import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
+import dev.effectcert.lab.receipt.ReceiptDirectory;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.transport.Credentials;
@@ -48,6 +49,7 @@ public final class AgentDaemon {
                 DiskMonitor disk =
                         new DiskMonitor(directory, lab.config().limits().outageTimeout(), server::failRuns)) {
             runs.addRoutes(server.getServer());
+            ReceiptDirectory.addRoutes(server.getServer(), directory);
             NodeEndpoints.addRoutes(
                     server.getServer(),
                     credentials,

@@ -12,6 +12,7 @@ import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.DiskMonitor;
 import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
+import dev.effectcert.lab.receipt.ReceiptDirectory;
 import dev.effectcert.lab.server.ApiServer;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.registry.RegistryClient;
@@ -30,7 +31,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A coordinator process, active or standby. Its disk holds only scratch files. */
+/** A coordinator process, active or standby. Its disk holds only scratch files and receipts. */
 public final class CoordinatorDaemon {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorDaemon.class);
     private static final int EVENT_LOOP_COUNT = 8;
@@ -70,6 +71,7 @@ public final class CoordinatorDaemon {
                     disk);
             try (JsonServer server = new JsonServer(vertx, credentials, node.address());
                     ApiServer api = new ApiServer(vertx, credentials, node.apiAddress(), credentialFiles, lease)) {
+                ReceiptDirectory.addRoutes(server, directory);
                 NodeEndpoints.addRoutes(
                         server, credentials, () -> checkHealth(lease, disk), meters -> registerMetrics(meters, lease));
                 // Binding the port shows that no other process of this node uses the scratch directory.
@@ -83,6 +85,11 @@ public final class CoordinatorDaemon {
     }
 
     private static NodeHealth checkHealth(LeaseKeeper lease, DiskMonitor disk) {
+        if (lease.findActiveLab()
+                .flatMap(lab -> lab.getRollbackDetector().findProblem())
+                .isPresent()) {
+            return disk.describeHealth(false, "registry-rolled-back", null);
+        }
         boolean isHealthy = lease.isRegistryReachable();
         String role = lease.findActiveLab().isPresent() ? "active" : "standby";
         return disk.describeHealth(isHealthy, isHealthy ? role : "registry-unreachable", null);

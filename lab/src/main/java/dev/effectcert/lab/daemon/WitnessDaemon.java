@@ -5,6 +5,7 @@ import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
+import dev.effectcert.lab.receipt.ReceiptDirectory;
 import dev.effectcert.lab.store.ArchiveReplica;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.registry.RegistryMember;
@@ -51,6 +52,7 @@ public final class WitnessDaemon {
                                 vertx, credentials, server, members, index, directory.resolve("registry"))
                         : null;
                 ArchiveReplica archives = isMember ? new ArchiveReplica(server, directory.resolve("archives")) : null) {
+            ReceiptDirectory.addRoutes(server, directory);
             NodeEndpoints.addRoutes(
                     server,
                     credentials,

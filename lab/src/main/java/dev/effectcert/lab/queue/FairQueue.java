@@ -59,7 +59,7 @@ public final class FairQueue {
     private static Team summarizeTeam(List<RunRecord> runs, Instant lastStart) {
         return new Team(
                 runs.stream()
-                        .filter(run -> run.getState() == RunState.RUNNING)
+                        .filter(run -> run.getState().holdsAgents())
                         .mapToLong(FairQueue::countHosts)
                         .sum(),
                 lastStart,

@@ -33,6 +33,16 @@ public final class RegistrySession {
         isOpen = false;
     }
 
+    /** Throws unless this epoch is still the registry's, which shows that no successor has written before this call. */
+    public void confirmEpoch() {
+        try {
+            registry.renewEpoch(epoch);
+        } catch (RegistryRefusedException | RegistryUnavailableException e) {
+            closeSession();
+            throw e;
+        }
+    }
+
     /** Reads the documents under {@code keyPrefix}, which {@link #putValue} can then replace. */
     <T extends Record> void loadValues(String keyPrefix, DocumentFormat<T> format, Consumer<T> consumer) {
         registry.listDocuments(keyPrefix).forEach(document -> {

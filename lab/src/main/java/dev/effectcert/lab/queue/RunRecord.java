@@ -1,5 +1,6 @@
 package dev.effectcert.lab.queue;
 
+import dev.effectcert.coordinator.DocumentFormat;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.queue.RunArchives.Archive;
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The durable state of a lab run.
  *
+ * @param completion present from the publication of the verdict, and complete once the run is finished
  * @param rejection why the lab itself cancelled the run
+ * @param rolledBack whether the operator has accepted that a rollback of the registry lost this run's verdict
  */
 public record RunRecord(
         RunSpec spec,
@@ -19,9 +22,12 @@ public record RunRecord(
         boolean cancelRequested,
         RunArchives archives,
         @Nullable Completion completion,
-        @Nullable String rejection) {
-    static RunRecord createQueued(RunSpec spec) {
-        return new RunRecord(spec, null, false, RunArchives.NONE, null, null);
+        @Nullable String rejection,
+        boolean rolledBack) {
+    public static final DocumentFormat<RunRecord> FORMAT = new DocumentFormat<>(RunRecord.class, 2, 3);
+
+    public static RunRecord createQueued(RunSpec spec) {
+        return new RunRecord(spec, null, false, RunArchives.NONE, null, null, false);
     }
 
     public String getId() {
@@ -36,7 +42,14 @@ public record RunRecord(
         if (allocation == null) {
             return cancelRequested ? RunState.CANCELLED : RunState.QUEUED;
         }
-        return completion == null ? RunState.RUNNING : RunState.FINISHED;
+        if (completion == null) {
+            return RunState.RUNNING;
+        }
+        return archives.reports() != null || rolledBack ? RunState.FINISHED : RunState.PUBLISHED;
+    }
+
+    public boolean hasLostResults() {
+        return rolledBack && archives.reports() == null;
     }
 
     public List<Allocation.Share> listShares() {
@@ -69,18 +82,20 @@ public record RunRecord(
     /** Has no effect on a run that has left the queue. */
     public RunRecord withAllocation(Allocation newAllocation) {
         return getState() == RunState.QUEUED
-                ? new RunRecord(spec, newAllocation, false, archives, null, rejection)
+                ? new RunRecord(spec, newAllocation, false, archives, null, rejection, rolledBack)
                 : this;
     }
 
     /** Has no effect on a run in a final state. */
     public RunRecord withCancellation() {
-        return getState().isFinal() ? this : new RunRecord(spec, allocation, true, archives, null, rejection);
+        return getState().isFinal()
+                ? this
+                : new RunRecord(spec, allocation, true, archives, completion, rejection, rolledBack);
     }
 
     /** Cancels a run that no agent has received, and frees its allocation. */
     public RunRecord withRejection(String cause) {
-        return new RunRecord(spec, null, true, archives, null, cause);
+        return new RunRecord(spec, null, true, archives, null, cause, rolledBack);
     }
 
     public RunRecord withSchedule(Archive schedule) {
@@ -91,9 +106,16 @@ public record RunRecord(
         return withArchives(archives.withEvidence(evidence));
     }
 
+    /** Has no effect on a run that is not running. */
+    public RunRecord withPublication(Completion published) {
+        return getState() == RunState.RUNNING
+                ? new RunRecord(spec, allocation, cancelRequested, archives, published, rejection, rolledBack)
+                : this;
+    }
+
     public RunRecord withCompletion(Archive reports, Completion newCompletion) {
         return new RunRecord(
-                spec, allocation, cancelRequested, archives.withReports(reports), newCompletion, rejection);
+                spec, allocation, cancelRequested, archives.withReports(reports), newCompletion, rejection, rolledBack);
     }
 
     public RunRecord withPurgedEvidence() {
@@ -106,6 +128,6 @@ public record RunRecord(
     }
 
     private RunRecord withArchives(RunArchives newArchives) {
-        return new RunRecord(spec, allocation, cancelRequested, newArchives, completion, rejection);
+        return new RunRecord(spec, allocation, cancelRequested, newArchives, completion, rejection, rolledBack);
     }
 }

@@ -28,7 +28,7 @@ public record RunSpec(
             Comparator.comparing(RunSpec::queuedAt).thenComparing(RunSpec::runId);
 
     /** The id is derived, so that a successor that repeats a step does not queue a second rerun. */
-    String getRerunId() {
+    public String getRerunId() {
         return runId.replaceFirst("-attempt\\d+$", "") + "-attempt" + (attempt + 1);
     }
 

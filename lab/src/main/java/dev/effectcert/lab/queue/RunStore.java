@@ -1,10 +1,12 @@
 package dev.effectcert.lab.queue;
 
 import dev.effectcert.coordinator.DocumentFormat;
+import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.verdict.Verdict;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunStore {
     private static final String RUN_PREFIX = "lab-run/";
     private static final String PROFILE_PREFIX = "lab-profile/";
-    private static final DocumentFormat<RunRecord> RUN_FORMAT = new DocumentFormat<>(RunRecord.class, 2);
+
     private static final DocumentFormat<Profile> PROFILE_FORMAT = new DocumentFormat<>(Profile.class, 1);
 
     private record RequestKey(String team, String idempotencyKey) {}
@@ -41,9 +45,16 @@ public final class RunStore {
     // Iteration sees a snapshot, so it cannot miss both a run that finishes and the rerun that was queued before.
     private final Set<String> unfinishedIds = new CopyOnWriteArraySet<>();
 
+    private volatile Consumer<String> writeListener = _ -> {};
+
     public RunStore(RegistrySession session) {
         this.session = session;
-        session.loadValues(RUN_PREFIX, RUN_FORMAT, this::indexRun);
+        session.loadValues(RUN_PREFIX, RunRecord.FORMAT, this::indexRun);
+    }
+
+    /** {@code listener} receives the id of each run whose record has been written, and must not block. */
+    public void setWriteListener(Consumer<String> listener) {
+        writeListener = listener;
     }
 
     public Stream<RunRecord> listRuns() {
@@ -54,7 +65,11 @@ public final class RunStore {
         return (state.isFinal() ? listRuns() : listUnfinishedRuns()).filter(run -> run.getState() == state);
     }
 
-    /** Lists the runs that were queued or running at the time of the call. */
+    public Stream<RunRecord> listRunsOnAgents() {
+        return listUnfinishedRuns().filter(run -> run.getState().holdsAgents());
+    }
+
+    /** Lists the runs that were not in a final state at the time of the call. */
     public Stream<RunRecord> listUnfinishedRuns() {
         return unfinishedIds.stream().map(this::getRun);
     }
@@ -111,6 +126,17 @@ public final class RunStore {
         return changed.equals(stored) ? changed : writeRun(changed);
     }
 
+    public void recordPublication(Verdict verdict) {
+        updateRun(
+                verdict.runId(),
+                run -> run.withPublication(Completion.summarizeVerdict(verdict, null, null, List.of())));
+    }
+
+    /** Like {@link #updateRun}, but {@code change} also gets a run that does not exist, as empty. */
+    public synchronized void restoreRun(String runId, Function<Optional<RunRecord>, RunRecord> change) {
+        writeRun(change.apply(findRun(runId)));
+    }
+
     /** Returns the digest under which {@code profile} is stored. */
     public String addProfile(Profile profile) {
         String digest = Sha256.digestBytes(Json.encode(profile));
@@ -127,8 +153,9 @@ public final class RunStore {
     }
 
     private RunRecord writeRun(RunRecord run) {
-        session.putValue(RUN_PREFIX + run.getId(), RUN_FORMAT.encodeValue(run));
+        session.putValue(RUN_PREFIX + run.getId(), RunRecord.FORMAT.encodeValue(run));
         indexRun(run);
+        writeListener.accept(run.getId());
         return run;
     }
 

@@ -8,6 +8,7 @@ import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabLimits;
 import dev.effectcert.lab.node.HttpCall;
+import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.YamlFiles;
 import dev.effectcert.transport.HttpStatusException;
@@ -15,9 +16,12 @@ import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Set;
 
 /** The routes of the lab API, which {@code docs/lab-api.md} describes. */
 final class ApiRoutes {
+    static final Set<String> PATHS_DURING_ROLLBACK = Set.of("/lab", "/rollback", "/rollback/accept");
+
     private static final int MAX_JSON_BYTES = 128 << 10;
     private static final String ZIP_TYPE = "application/zip";
     // An engine chooses the names of its logs, so only the harness's own files get an active type.
@@ -37,6 +41,12 @@ final class ApiRoutes {
 
     static void addRoutes(ApiServer server, LabLimits limits) {
         server.addJsonRoute(HttpMethod.GET, "/lab", call -> call.lab().getStatus(call.team()));
+        server.addJsonRoute(
+                HttpMethod.GET, "/rollback", call -> getRollbackDetector(call).listLostWrites());
+        server.addJsonRoute(
+                HttpMethod.POST,
+                "/rollback/accept",
+                call -> getRollbackDetector(call).acceptRollback());
         server.addTransferRoute(HttpMethod.POST, "/builds", call -> receiveBuild(call, limits));
         server.addJsonRoute(
                 HttpMethod.GET,
@@ -116,10 +126,19 @@ final class ApiRoutes {
                                 .sendFile(file, CONTENT_TYPES.getOrDefault(path, "text/plain; charset=utf-8")));
     }
 
-    private static void purgeEvidence(ApiCall call) throws IOException, InterruptedException {
+    private static RollbackDetector getRollbackDetector(ApiCall call) {
+        requireAdmin(call, "recover the lab");
+        return call.lab().getRollbackDetector();
+    }
+
+    private static void requireAdmin(ApiCall call, String action) {
         if (!call.team().equals(LabConfig.ADMIN)) {
-            throw new HttpStatusException(403, "only the admin token may purge evidence");
+            throw new HttpStatusException(403, "only the admin token may " + action);
         }
+    }
+
+    private static void purgeEvidence(ApiCall call) throws IOException, InterruptedException {
+        requireAdmin(call, "purge evidence");
         call.lab().getResults().purgeEvidence(call.getRun(), call.http().getQueryParameter("evidenceDigest"));
         call.http().sendJson(call.getRuns().getStatus(call.getRunId()));
     }

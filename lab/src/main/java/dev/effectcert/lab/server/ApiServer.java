@@ -122,6 +122,11 @@ public final class ApiServer implements AutoCloseable {
                         .response()
                         .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
                         .putHeader("X-Content-Type-Options", "nosniff");
+                Optional<String> problem = call.lab().getRollbackDetector().findProblem();
+                if (problem.isPresent() && !ApiRoutes.PATHS_DURING_ROLLBACK.contains(path)) {
+                    // Not 503, because no retry succeeds before the operator acts.
+                    throw new HttpStatusException(500, problem.get());
+                }
                 handler.handleCall(call);
             } finally {
                 permits.release();

@@ -109,7 +109,7 @@ class FairQueueTest {
     }
 
     private void finishRun(String runId) {
-        Completion completion = new Completion(advanceClock(), Outcome.PASS, false, "", "", null, null);
+        Completion completion = new Completion(advanceClock(), Outcome.PASS, false, "", "", null, null, List.of());
         runs.replaceAll(run -> run.getId().equals(runId) ? run.withCompletion(new Archive("", 0), completion) : run);
     }
 

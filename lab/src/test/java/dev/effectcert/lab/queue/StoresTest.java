@@ -265,7 +265,8 @@ class StoresTest {
     }
 
     private void finishRun(String runId, int evidenceMib) {
-        Completion completion = new Completion(Instant.now(), Outcome.RUNNER_BLOCKED, false, "", "", null, null);
+        Completion completion =
+                new Completion(Instant.now(), Outcome.RUNNER_BLOCKED, false, "", "", null, null, List.of());
         runs.updateRun(runId, run -> run.withEvidence(new Archive("evidence", evidenceMib * MIB)));
         runs.updateRun(runId, run -> run.withCompletion(new Archive("reports", MIB), completion));
     }

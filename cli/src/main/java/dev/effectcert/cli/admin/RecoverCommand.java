@@ -1,0 +1,50 @@
+package dev.effectcert.cli.admin;
+
+import dev.effectcert.cli.ExitCodes;
+import dev.effectcert.cli.client.ClientCommand;
+import dev.effectcert.cli.terminal.TerminalText;
+import dev.effectcert.lab.api.LostWrite;
+import dev.effectcert.lab.client.LabClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "recover",
+        description = "Lists what a rollback of the lab's registry has lost, and exits 1 if the lab is stopped for it.")
+final class RecoverCommand extends ClientCommand {
+    @Option(
+            names = "--accept-loss",
+            description =
+                    "Continues from the older disks. A published run keeps its outcome without its files, and a lost submission is cancelled.")
+    boolean acceptsLoss;
+
+    @Override
+    protected int callLab(LabClient client) throws IOException, InterruptedException {
+        List<LostWrite> lostWrites = acceptsLoss ? client.acceptRollback() : client.listLostWrites();
+        if (lostWrites.isEmpty()) {
+            System.out.println("The registry has every write that the reachable nodes have seen.");
+            return ExitCodes.PASS;
+        }
+        List<List<String>> rows = new ArrayList<>(List.of(List.of("RUN", "TEAM", "LOST WRITE", "OUTCOME")));
+        for (LostWrite write : lostWrites) {
+            rows.add(List.of(
+                    write.runId(),
+                    write.team(),
+                    write.kind().getCode(),
+                    write.outcome() == null ? "" : write.outcome().getCode()));
+        }
+        System.out.println(TerminalText.formatTable(rows));
+        if (acceptsLoss) {
+            System.out.println("The lab continues. The status of each of these runs says what it has lost.");
+            return ExitCodes.PASS;
+        }
+        System.out.println("""
+                The registry was rolled back, so the lab starts no run and signs no verdict.
+                If a newer disk of the first shard exists, stop the shard, put that disk back and restart the coordinators.
+                Otherwise repeat this command with --accept-loss.""");
+        return ExitCodes.FAIL;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.effectcert.coordinator;
+
+import dev.effectcert.protocol.config.Durations;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies the logs of a run's agents into {@code directory}, and accounts for those that it cannot get. */
+record LogCollector(AgentGroup agents, Path directory) {
+    static final String MISSING_FILE = "missing-logs.txt";
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogCollector.class);
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(10);
+    private static final int MAX_ATTEMPTS = 3;
+    private static final int PROBE_BYTES = 4 << 20;
+
+    /**
+     * Returns one sentence for each agent whose logs are incomplete, and writes them to {@link #MISSING_FILE}.
+     *
+     * @throws IOException if the local disk refuses writes. The agents still have the logs, so the caller can retry
+     */
+    List<String> collectLogs() throws IOException, InterruptedException {
+        Map<AgentHandle, String> problems = new ConcurrentHashMap<>();
+        List<AgentHandle> pending = agents.agents();
+        for (int attempt = 0; attempt < MAX_ATTEMPTS && !pending.isEmpty(); attempt++) {
+            downloadLogs(pending, problems);
+            pending = pending.stream().filter(problems::containsKey).toList();
+            if (!pending.isEmpty()) {
+                // A failed write can also be due to a file name that the engine chose, which no retry would fix.
+                Files.delete(
+                        Files.write(Files.createDirectories(directory).resolve("disk-probe"), new byte[PROBE_BYTES]));
+            }
+            pending = pending.stream().filter(agent -> !agent.isSilent()).toList();
+        }
+        List<String> missingLogs = agents.agents().stream()
+                .filter(problems::containsKey)
+                .map(agent ->
+                        "The logs of agent " + agent.getIndex() + " are missing or incomplete: " + problems.get(agent))
+                .toList();
+        if (!missingLogs.isEmpty()) {
+            missingLogs.forEach(LOG::warn);
+            Files.write(directory.resolve(MISSING_FILE), missingLogs);
+        }
+        return missingLogs;
+    }
+
+    /** Only an agent that responds gets the long timeout of a transfer. */
+    private void downloadLogs(List<AgentHandle> pending, Map<AgentHandle, String> problems)
+            throws InterruptedException {
+        new AgentGroup(pending, agents.timeout()).excludeSilent().probeAgents();
+        List<AgentHandle> responsive = new ArrayList<>();
+        for (AgentHandle agent : pending) {
+            if (agent.isSilent()) {
+                problems.put(agent, "it did not answer within " + Durations.format(agents.timeout()));
+            } else {
+                problems.put(agent, "the transfer exceeded " + Durations.format(TRANSFER_TIMEOUT));
+                responsive.add(agent);
+            }
+        }
+        ParallelCalls.callTargets(responsive, TRANSFER_TIMEOUT, agent -> {
+            try {
+                agent.getClient().downloadLogs(directory);
+                problems.remove(agent);
+            } catch (RuntimeException e) {
+                if (!(e instanceof CancellationException)) {
+                    problems.put(agent, String.valueOf(e.getMessage()));
+                }
+            }
+            return agent;
+        });
+    }
+}

@@ -1,0 +1,95 @@
+package dev.effectcert.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.effectcert.agent.api.Progress;
+import dev.effectcert.evidence.event.RunEvent;
+import dev.effectcert.transport.HttpStatusException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogCollectorTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void shouldFailWhileTheLocalDiskIsFullSoThatTheCallerRetries() throws Exception {
+        LogCollector collector = new LogCollector(FakeAgent.createGroup(TIMEOUT, new LoggingAgent(0, 0)), directory);
+        for (String name : List.of("host-0.log", "disk-probe")) {
+            Files.createSymbolicLink(directory.resolve(name), Path.of("/dev/full"));
+        }
+        assertThatThrownBy(collector::collectLogs).hasMessageContaining("No space left");
+
+        PathUtils.cleanDirectory(directory);
+        assertThat(collector.collectLogs()).isEmpty();
+        assertThat(directory.resolve("host-0.log")).hasContent("output");
+    }
+
+    @Test
+    void shouldRepeatBrokenTransferAndNameEachAgentWhoseLogsAreMissing() throws Exception {
+        AgentGroup agents = FakeAgent.createGroup(TIMEOUT, new LoggingAgent(0, 1), new LoggingAgent(1, 100));
+
+        List<String> missingLogs = new LogCollector(agents, directory).collectLogs();
+
+        assertThat(missingLogs).containsExactly("The logs of agent 1 are missing or incomplete: cannot read");
+        assertThat(directory.resolve(LogCollector.MISSING_FILE)).hasContent(missingLogs.getFirst());
+        assertThat(directory.resolve("host-0.log")).exists();
+    }
+
+    @Test
+    @Timeout(60)
+    void shouldNotWaitAgainForAnAgentThatWasSilentForTheWholeTimeout() throws Exception {
+        FakeAgent silentAgent = new FakeAgent(0) {
+            @Override
+            public Progress pollProgress(RunEvent.ClockMarker previousPoll) {
+                while (!Thread.currentThread().isInterrupted()) {
+                    LockSupport.park();
+                }
+                throw new CancellationException();
+            }
+        };
+        AgentGroup agents = FakeAgent.createGroup(Duration.ofMillis(100), silentAgent);
+        assertThatThrownBy(() -> agents.callAll(AgentHandle::pollProgress)).hasMessageContaining("did not answer");
+
+        assertThat(new LogCollector(new AgentGroup(agents.agents(), Duration.ofHours(1)), directory).collectLogs())
+                .singleElement()
+                .asString()
+                .contains("agent 0", "did not answer");
+    }
+
+    private static final class LoggingAgent extends FakeAgent {
+        private final String fileName;
+        private int remainingFailures;
+
+        LoggingAgent(int index, int failureCount) {
+            super(index);
+            fileName = "host-" + index + ".log";
+            remainingFailures = failureCount;
+        }
+
+        @Override
+        public void downloadLogs(Path directory) {
+            if (remainingFailures-- > 0) {
+                throw new HttpStatusException(500, "cannot read");
+            }
+            try {
+                Files.writeString(directory.resolve(fileName), "output");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.effectcert.lab.api;
+
+import dev.effectcert.verdict.Outcome;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fact about a run that another node remembers, and that the registry has lost in a rollback.
+ *
+ * @param outcome present if the run was published
+ */
+public record LostWrite(
+        String runId, String team, Kind kind, @Nullable Outcome outcome) {
+    /** The facts that the lab confirms to a team, and that are never undone. */
+    public enum Kind {
+        QUEUED,
+        CANCELLED,
+        PUBLISHED;
+
+        public String getCode() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package dev.effectcert.lab.receipt;
+
+import dev.effectcert.lab.api.LostWrite;
+import dev.effectcert.lab.node.PeriodicTask;
+import dev.effectcert.lab.queue.RegistrySession;
+import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.lab.queue.RunStore;
+import dev.effectcert.transport.Address;
+import dev.effectcert.transport.HttpStatusException;
+import dev.effectcert.transport.JsonClient;
+import dev.effectcert.transport.NoResponseException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the receipts of an epoch's runs to the nodes outside the registry, and compares theirs with the registry. A receipt
+ * is written only after the registry has committed its fact, so one that the registry lacks proves a rollback. Thread-safe.
+ */
+public final class RollbackDetector implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
+    private static final String PROBLEM =
+            "the lab has stopped, because its registry was rolled back and lacks writes that other nodes have seen; its operator must run \"effectcert lab recover\"";
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration COPY_INTERVAL = Duration.ofMillis(200);
+    private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+    private static final int RECEIPTS_PER_CALL = 16;
+
+    private final JsonClient client;
+    private final List<Address> nodes;
+    private final RegistrySession session;
+    private final RunStore store;
+    private final Map<String, Receipt> lostReceipts = new ConcurrentSkipListMap<>();
+    private final List<PeriodicTask> tasks;
+    private volatile boolean isRolledBack;
+
+    /** Takes ownership of {@code client}, and returns once each of {@code nodes} has been compared or has failed to answer within {@code startTimeout}. */
+    public RollbackDetector(
+            JsonClient client, List<Address> nodes, RegistrySession session, RunStore store, Duration startTimeout) {
+        this.client = client;
+        this.nodes = nodes;
+        this.session = session;
+        this.store = store;
+        callNodes(nodes, node -> compareReceipts(node, "", startTimeout));
+        List<NodeCopier> copiers = nodes.stream().map(NodeCopier::new).toList();
+        store.setWriteListener(runId -> copiers.forEach(copier -> copier.changedRunIds.add(runId)));
+        tasks = copiers.stream()
+                .map(copier -> new PeriodicTask("receipts-" + copier.node, COPY_INTERVAL, copier::copyChanges))
+                .toList();
+    }
+
+    /** Once present, it stays so for the rest of the epoch. */
+    public Optional<String> findProblem() {
+        return isRolledBack ? Optional.of(PROBLEM) : Optional.empty();
+    }
+
+    /**
+     * Compares and copies the receipts of one run, on the nodes that {@code nodeFilter} accepts.
+     *
+     * @throws IOException if the registry was rolled back, the epoch has ended, or no node holds the receipts
+     */
+    public void confirmRun(String runId, Predicate<Address> nodeFilter) throws IOException {
+        long copyCount = callNodes(nodes.stream().filter(nodeFilter).toList(), node -> copyRun(node, runId));
+        if (isRolledBack) {
+            throw new IOException(PROBLEM);
+        }
+        if (!session.isOpen()) {
+            throw new IOException("the epoch has ended");
+        }
+        if (copyCount == 0) {
+            throw new IOException("no node outside the registry stored the receipts of run " + runId);
+        }
+    }
+
+    public List<LostWrite> listLostWrites() {
+        callNodes(nodes, node -> compareReceipts(node, "", CALL_TIMEOUT));
+        return sortLostReceipts().map(Receipt::describeLoss).toList();
+    }
+
+    /** Writes the lost facts to the registry, returns them, and ends the epoch if there were any. Safe to repeat. */
+    public List<LostWrite> acceptRollback() {
+        List<LostWrite> lostWrites = listLostWrites();
+        sortLostReceipts().forEach(receipt -> {
+            String rerunId = store.findRun(receipt.run().spec().getRerunId())
+                    .map(RunRecord::getId)
+                    .orElse(null);
+            if (!isKnown(receipt.getName())) {
+                store.restoreRun(receipt.run().getId(), stored -> receipt.restoreRecord(stored, rerunId));
+            }
+        });
+        if (!lostWrites.isEmpty()) {
+            LOG.warn("The operator accepted the rollback, and {} receipts were restored", lostWrites.size());
+            session.closeSession();
+        }
+        return lostWrites;
+    }
+
+    /** By kind, so that a rerun exists before the run that names it is restored. */
+    private Stream<Receipt> sortLostReceipts() {
+        return lostReceipts.values().stream().sorted(Comparator.comparing(Receipt::kind));
+    }
+
+    @Override
+    public void close() {
+        tasks.forEach(PeriodicTask::close);
+        client.close();
+    }
+
+    /** Returns the number of nodes for which {@code call} succeeded. */
+    private static long callNodes(List<Address> targets, Consumer<Address> call) {
+        List<CompletableFuture<Void>> calls;
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            calls = targets.stream()
+                    .map(node -> CompletableFuture.runAsync(() -> call.accept(node), executor))
+                    .toList();
+        }
+        return calls.stream()
+                .filter(result -> !result.isCompletedExceptionally())
+                .count();
+    }
+
+    private void copyRun(Address node, String runId) {
+        copyReceipts(node, Receipt.getNamePrefix(runId), Stream.of(store.getRun(runId)));
+    }
+
+    private void copyReceipts(Address node, String namePrefix, Stream<RunRecord> runs) {
+        Set<String> storedNames = compareReceipts(node, namePrefix, CALL_TIMEOUT);
+        if (!isRolledBack) {
+            runs.flatMap(Receipt::listReceipts)
+                    .filter(receipt -> !storedNames.contains(receipt.getName()))
+                    .map(Receipt::encodeReceipt)
+                    .gather(Gatherers.windowFixed(RECEIPTS_PER_CALL))
+                    .forEach(batch -> client.callEndpoint(
+                            node,
+                            ReceiptDirectory.STORE_RECEIPTS,
+                            batch.toArray(Receipt.Encoded[]::new),
+                            CALL_TIMEOUT));
+        }
+    }
+
+    /** Records the node's receipts that the registry lacks, and returns the names of all that start with {@code namePrefix}. */
+    private Set<String> compareReceipts(Address node, String namePrefix, Duration timeout) {
+        Set<String> names = Set.of(client.callEndpoint(node, ReceiptDirectory.LIST_NAMES, namePrefix, timeout));
+        List<String> unknownNames = names.stream()
+                .filter(name -> !isKnown(name) && !lostReceipts.containsKey(name))
+                .toList();
+        if (!unknownNames.isEmpty()) {
+            // A successor's receipts are unknown to a deposed coordinator too.
+            session.confirmEpoch();
+            isRolledBack = true;
+            LOG.error(
+                    "{} holds {} receipts that the registry lacks, such as {}: {}",
+                    node,
+                    unknownNames.size(),
+                    unknownNames.getFirst(),
+                    PROBLEM);
+            unknownNames.stream()
+                    .gather(Gatherers.windowFixed(RECEIPTS_PER_CALL))
+                    .flatMap(batch -> Stream.of(client.callEndpoint(
+                            node, ReceiptDirectory.READ_RECEIPTS, batch.toArray(String[]::new), CALL_TIMEOUT)))
+                    .forEach(encoded -> lostReceipts.putIfAbsent(encoded.name(), Receipt.decodeReceipt(encoded)));
+        }
+        return names;
+    }
+
+    private boolean isKnown(String name) {
+        return store.findRun(Receipt.parseRunId(name))
+                .filter(run -> run.rolledBack()
+                        || Receipt.listReceipts(run).map(Receipt::getName).anyMatch(name::equals))
+                .isPresent();
+    }
+
+    /** Keeps one node up to date, on a thread of its own, so that a silent node delays no other. */
+    private final class NodeCopier {
+        private final Address node;
+        private final Set<String> changedRunIds = ConcurrentHashMap.newKeySet();
+        private long nextComparisonNs = System.nanoTime();
+
+        NodeCopier(Address node) {
+            this.node = node;
+        }
+
+        void copyChanges() {
+            try {
+                if (System.nanoTime() - nextComparisonNs >= 0) {
+                    changedRunIds.clear();
+                    copyReceipts(node, "", store.listRuns());
+                    nextComparisonNs = System.nanoTime() + COMPARISON_INTERVAL.toNanos();
+                }
+                for (String runId : List.copyOf(changedRunIds)) {
+                    changedRunIds.remove(runId);
+                    copyRun(node, runId);
+                }
+            } catch (NoResponseException | HttpStatusException _) {
+                // The node's health shows the cause. It may return with another disk.
+                changedRunIds.clear();
+                nextComparisonNs = System.nanoTime() + RETRY_INTERVAL.toNanos();
+            }
+        }
+    }
+}
