@@ -42,6 +42,7 @@ final class RaftNode implements AutoCloseable {
     private final RegistryState state;
     private final RecoveryGuard guard;
     private final TermBackup termBackup;
+    private final ElectionTimeouts timeouts;
     private final Semaphore logPermit = new Semaphore(1);
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
@@ -53,6 +54,8 @@ final class RaftNode implements AutoCloseable {
         this.server = server;
         this.state = state;
         division = server.getDivision(GROUP.getGroupId());
+        timeouts = new ElectionTimeouts(
+                factor -> ElectionTimeouts.applyFactor(division.properties(), factor), System.nanoTime());
     }
 
     /** Loads the snapshot and the log, and throws if they are corrupt. */
@@ -64,6 +67,7 @@ final class RaftNode implements AutoCloseable {
         termBackup.restoreLostTerm();
         RecoveryGuard guard = new RecoveryGuard();
         RegistryState state = new RegistryState(storage.getScratchFile());
+        RaftTransport transport = new RaftTransport(client, members, memberIndex, guard, termBackup);
         RaftServer server = null;
         try {
             server = RaftServer.newBuilder()
@@ -71,11 +75,12 @@ final class RaftNode implements AutoCloseable {
                     .setGroup(GROUP)
                     .setOption(RaftStorage.StartupOption.RECOVER)
                     .setProperties(RaftSettings.createProperties(storage.getRaftDirectory()))
-                    .setParameters(new RaftTransport(client, members, memberIndex, guard, termBackup).toParameters())
+                    .setParameters(transport.toParameters())
                     .setStateMachine(new RegistryStateMachine(state))
                     .build();
             server.start();
             RaftNode node = new RaftNode(server, state, guard, termBackup);
+            transport.setReplyListener(node::recordReply);
             node.checkLogFollowsSnapshot();
             termBackup.saveTerm();
             return node;
@@ -91,8 +96,10 @@ final class RaftNode implements AutoCloseable {
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkAllowed(guard.allowsCandidate(request), request.getCandidateTerm());
+        long startNs = System.nanoTime();
         RequestVoteReplyProto reply = server.requestVote(request);
         termBackup.saveTerm();
+        recordReply(startNs);
         return reply;
     }
 
@@ -108,12 +115,18 @@ final class RaftNode implements AutoCloseable {
         }
         try {
             checkAlive();
+            long startNs = System.nanoTime();
             MessageLite reply = update.apply(server);
             termBackup.saveTerm();
+            recordReply(startNs);
             return reply;
         } finally {
             logPermit.release();
         }
+    }
+
+    boolean hasLeader() {
+        return division.getInfo().getLeaderId() != null;
     }
 
     /** False after a storage error, from which only a restart recovers. */
@@ -173,6 +186,10 @@ final class RaftNode implements AutoCloseable {
     @Override
     public void close() {
         IOUtils.cleanup(RaftServer.LOG, server, state::close);
+    }
+
+    private void recordReply(long startNs) {
+        timeouts.recordReply(startNs, System.nanoTime(), hasLeader());
     }
 
     private void checkAlive() throws IOException {

@@ -21,6 +21,9 @@ final class RaftSettings {
     /** The limit on one Raft call, and on the leader's wait for a commit. */
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
+    /** An election does not wait this long, but a late vote shows that its timeout is too short. */
+    static final Duration VOTE_TIMEOUT = Duration.ofSeconds(20);
+
     private static final int MIB = 1 << 20;
 
     private RaftSettings() {}
@@ -41,8 +44,8 @@ final class RaftSettings {
     private static void configureTimeouts(RaftProperties properties) {
         Rpc.setFirstElectionTimeoutMin(properties, toMillis(50));
         Rpc.setFirstElectionTimeoutMax(properties, toMillis(600));
-        Rpc.setTimeoutMin(properties, toMillis(300));
-        Rpc.setTimeoutMax(properties, toMillis(800));
+        Rpc.setTimeoutMin(properties, toMillis(ElectionTimeouts.INITIAL_MIN.toMillis()));
+        Rpc.setTimeoutMax(properties, toMillis(ElectionTimeouts.INITIAL_MAX.toMillis()));
         // By default a leader that lost its majority may not be a candidate for 10 s, even if only it can win.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toMillis(800));
         // By default a server shuts down after a pause of 60 s.

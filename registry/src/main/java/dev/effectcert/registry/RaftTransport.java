@@ -4,6 +4,7 @@ import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.NoResponseException;
+import dev.effectcert.transport.VertxRuntime;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -48,6 +50,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     private final int memberIndex;
     private final RecoveryGuard guard;
     private final TermBackup termBackup;
+    private volatile LongConsumer replyListener = _ -> {};
     private final Map<RaftPeerId, Replication> replications = new ConcurrentHashMap<>();
 
     private record Replication(LeaderState leader, FollowerInfo follower) {}
@@ -74,6 +77,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
         this.termBackup = termBackup;
     }
 
+    /** {@code listener} receives the start time of each call that gets a reply, even after Ratis has stopped waiting. */
+    void setReplyListener(LongConsumer listener) {
+        replyListener = listener;
+    }
+
     Parameters toParameters() {
         Parameters parameters = new Parameters();
         parameters.put(PARAMETER_KEY, this, RaftTransport.class);
@@ -85,11 +93,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
         if (!guard.allowsCandidate(request)) {
             throw new IOException("member " + memberIndex + " cannot be a candidate before it has caught up");
         }
+        long startNs = System.nanoTime();
         termBackup.saveTerm();
         // Ratis ignores a voter that reports an empty log. The voter's guard makes that vote safe, and it may be
         // needed.
         return RequestVoteReplyProto.newBuilder()
-                .mergeFrom(callPeer(request.getServerRequest(), RaftRoutes.REQUEST_VOTE, request))
+                .mergeFrom(callPeer(request.getServerRequest(), RaftRoutes.REQUEST_VOTE, request, startNs))
                 .clearLastEntry()
                 .build();
     }
@@ -99,7 +108,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
         Replication replication = Objects.requireNonNull(
                 replications.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId())));
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                callPeer(request.getServerRequest(), RaftRoutes.APPEND_ENTRIES, request));
+                callPeer(request.getServerRequest(), RaftRoutes.APPEND_ENTRIES, request, System.nanoTime()));
         FollowerInfo follower = replication.follower();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             // The appender would take the server's monitor, which a resigning leader holds while it awaits the
@@ -118,7 +127,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         return InstallSnapshotReplyProto.parseFrom(
-                callPeer(request.getServerRequest(), RaftRoutes.INSTALL_SNAPSHOT, request));
+                callPeer(request.getServerRequest(), RaftRoutes.INSTALL_SNAPSHOT, request, System.nanoTime()));
     }
 
     @Override
@@ -162,14 +171,18 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     @Override
     public void close() {}
 
-    private byte[] callPeer(RaftRpcRequestProto header, String operation, MessageLite request) throws IOException {
+    private byte[] callPeer(RaftRpcRequestProto header, String operation, MessageLite request, long startNs)
+            throws IOException {
         int peerIndex = Integer.parseInt(header.getReplyId().toStringUtf8());
         try {
-            return client.callEndpoint(
-                    members.get(peerIndex),
-                    RaftRoutes.getRaftEndpoint(peerIndex, operation),
-                    request.toByteArray(),
-                    RaftSettings.REQUEST_TIMEOUT);
+            return VertxRuntime.awaitResult(client.callEndpointAsync(
+                            members.get(peerIndex),
+                            RaftRoutes.getRaftEndpoint(peerIndex, operation),
+                            request.toByteArray(),
+                            operation.equals(RaftRoutes.REQUEST_VOTE)
+                                    ? RaftSettings.VOTE_TIMEOUT
+                                    : RaftSettings.REQUEST_TIMEOUT)
+                    .onSuccess(_ -> replyListener.accept(startNs)));
         } catch (HttpStatusException | NoResponseException e) {
             throw new IOException(e.getMessage(), e);
         } catch (CancellationException e) {

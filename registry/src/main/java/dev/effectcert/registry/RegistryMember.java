@@ -32,6 +32,7 @@ public final class RegistryMember implements AutoCloseable {
     private static final Duration PEER_POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration PEER_WARNING_INTERVAL = Duration.ofSeconds(30);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
+    private static final int FIRST_LEADER_WARNING_SECONDS = 5;
 
     private final Thread thread =
             Thread.ofPlatform().name("registry-member").daemon().unstarted(this::superviseNode);
@@ -113,9 +114,7 @@ public final class RegistryMember implements AutoCloseable {
                 isStorageReplaced = false;
                 lastFailure = "";
                 awaitPeerPositions(started.getGuard());
-                while (!isClosed && started.isAlive()) {
-                    waitUnlessClosed(SUPERVISION_INTERVAL);
-                }
+                monitorNode(started);
             } catch (IOException | RuntimeException e) {
                 if (!e.toString().equals(lastFailure)) {
                     lastFailure = e.toString();
@@ -123,6 +122,29 @@ public final class RegistryMember implements AutoCloseable {
                 }
             }
             node = null;
+            waitUnlessClosed(SUPERVISION_INTERVAL);
+        }
+    }
+
+    /** Returns when this member is closed or its storage has failed. */
+    private void monitorNode(RaftNode started) throws IOException {
+        long leaderlessSeconds = 0;
+        while (!isClosed && started.isAlive()) {
+            if (started.hasLeader()) {
+                if (leaderlessSeconds >= FIRST_LEADER_WARNING_SECONDS) {
+                    LOG.info("registry member {} has a leader again", memberIndex);
+                }
+                leaderlessSeconds = 0;
+            } else {
+                leaderlessSeconds += SUPERVISION_INTERVAL.toSeconds();
+                if (leaderlessSeconds % PEER_WARNING_INTERVAL.toSeconds() == FIRST_LEADER_WARNING_SECONDS) {
+                    LOG.warn(
+                            "registry member {} has had no leader for {} s; check the disks of {} and the network between them",
+                            memberIndex,
+                            leaderlessSeconds,
+                            members);
+                }
+            }
             waitUnlessClosed(SUPERVISION_INTERVAL);
         }
     }

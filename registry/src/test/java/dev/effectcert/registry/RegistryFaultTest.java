@@ -57,6 +57,15 @@ class RegistryFaultTest {
         cluster.close();
     }
 
+    @Test
+    void shouldElectLeaderWhenEveryCallOutlastsTheInitialElectionTimeout() throws IOException {
+        int leader = cluster.awaitLeader();
+        Files.createFile(cluster.getDisk(0).resolveSibling(MemberMain.DELAY_FILE));
+        cluster.killMembers(leader);
+
+        assertThat(client.publishVerdict(epoch, RUN_ID, FIRST_VERDICT)).isEqualTo(FIRST_VERDICT);
+    }
+
     @ParameterizedTest
     @EnumSource
     void shouldNotPublishSecondVerdictWhileOnlyIntactCopyIsDown(DiskFault fault) throws IOException {
