@@ -8,6 +8,7 @@ import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.DiskMonitor;
+import dev.effectcert.lab.node.FileDescriptors;
 import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
 import dev.effectcert.lab.receipt.ReceiptDirectory;
@@ -37,6 +38,7 @@ public final class AgentDaemon {
     /** Serves until the thread is interrupted. */
     public static void runDaemon(LabFile lab, String name) throws IOException, InterruptedException {
         NodeConfig.Agent node = lab.selectNode(lab.config().agents(), name);
+        FileDescriptors.measureProcess().requireCapacity(name, Objects.requireNonNullElse(node.maxHosts(), 1));
         Path directory = lab.getDataDirectory(node);
         Credentials credentials = new CredentialFiles(lab).loadCredentials(node);
         Isolation isolation = Isolation.verifySupport(lab.config().isolation(), directory, lab.listPrivatePaths());
@@ -70,7 +72,12 @@ public final class AgentDaemon {
         Capacity capacity = new Capacity(
                 Objects.requireNonNullElse(
                         node.maxHosts(),
-                        Math.clamp(memoryBytes / DEFAULT_MEMORY_BYTES_PER_HOST, 1, coreCount * DEFAULT_HOSTS_PER_CORE)),
+                        Math.min(
+                                Math.clamp(
+                                        memoryBytes / DEFAULT_MEMORY_BYTES_PER_HOST,
+                                        1,
+                                        coreCount * DEFAULT_HOSTS_PER_CORE),
+                                FileDescriptors.measureProcess().computeMaxHosts())),
                 Objects.requireNonNullElse(node.maxRuns(), Math.max(1, coreCount / DEFAULT_CORES_PER_RUN)));
         return new NodeHealth.AgentDetails(capacity, coreCount, runs.listRunIds());
     }

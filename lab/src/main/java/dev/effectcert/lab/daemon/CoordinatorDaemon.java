@@ -10,6 +10,7 @@ import dev.effectcert.lab.control.CoordinatorSetup;
 import dev.effectcert.lab.control.LeaseKeeper;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.DiskMonitor;
+import dev.effectcert.lab.node.FileDescriptors;
 import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
 import dev.effectcert.lab.receipt.ReceiptDirectory;
@@ -43,6 +44,7 @@ public final class CoordinatorDaemon {
             throws IOException, InterruptedException {
         LabConfig config = lab.config();
         NodeConfig.Coordinator node = lab.selectNode(config.coordinators(), name);
+        FileDescriptors.measureProcess().requireCapacity(name, 0);
         CredentialFiles credentialFiles = new CredentialFiles(lab);
         Credentials credentials = credentialFiles.loadCredentials(node);
         SigningKey signingKey = credentialFiles.loadSigningKey();

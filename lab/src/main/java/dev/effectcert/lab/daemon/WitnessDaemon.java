@@ -3,6 +3,7 @@ package dev.effectcert.lab.daemon;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.credentials.CredentialFiles;
+import dev.effectcert.lab.node.FileDescriptors;
 import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
 import dev.effectcert.lab.receipt.ReceiptDirectory;
@@ -37,6 +38,7 @@ public final class WitnessDaemon {
     public static void runDaemon(LabFile lab, String name) throws IOException, InterruptedException {
         List<NodeConfig.Witness> witnesses = lab.config().listWitnesses();
         NodeConfig.Witness node = lab.selectNode(witnesses, name);
+        FileDescriptors.measureProcess().requireCapacity(name, 0);
         int index = witnesses.indexOf(node);
         Path directory = lab.getDataDirectory(node);
         Credentials credentials = new CredentialFiles(lab).loadCredentials(node);

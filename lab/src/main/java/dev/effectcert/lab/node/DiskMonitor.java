@@ -23,6 +23,8 @@ public final class DiskMonitor implements AutoCloseable {
     private final Path directory;
     private final Duration holdTime;
     private final Consumer<String> faultListener;
+    // Measured at start-up, because loading the bean needs a descriptor too.
+    private final FileDescriptors descriptors = FileDescriptors.measureProcess();
     private final PeriodicTask task;
     private volatile @Nullable Fault fault;
 
@@ -69,7 +71,13 @@ public final class DiskMonitor implements AutoCloseable {
                 Files.deleteIfExists(Files.write(directory.resolve("disk-probe"), new byte[1]));
             }
         } catch (IOException e) {
-            recordFault("disk-failing", "the disk refused a write: " + e);
+            if (FileDescriptors.isExhaustion(e)) {
+                recordFault(
+                        FileDescriptors.EXHAUSTED_STATE,
+                        "the process ran out of file descriptors, with " + descriptors.describeLimit());
+            } else {
+                recordFault("disk-failing", "the disk refused a write: " + e);
+            }
         }
     }
 
