@@ -7,16 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.api.RunQuery;
+import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.plan.migration.Version1Migration;
 import dev.effectcert.report.RunOutput;
+import dev.effectcert.report.RunVerifier;
 import dev.effectcert.transport.PortReservation;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -24,9 +27,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
-/** Starts today's daemons on the witness disks that {@code scripts/record-lab-fixture} recorded with harness 0.1.0. */
+/** Starts today's daemons on the disks that {@code scripts/record-lab-fixture} recorded with earlier releases. */
 @Timeout(900)
+@ResourceLock("ports of the lab fixtures")
 class LabUpgradeTest {
     private static final List<Integer> FIXTURE_PORTS = List.of(17400, 17410, 17411, 17412, 17413, 17414);
 
@@ -42,15 +47,7 @@ class LabUpgradeTest {
 
     @Test
     void shouldServeFinishedRunAndCompleteRunningAndQueuedOnes() throws Exception {
-        for (int port : FIXTURE_PORTS) {
-            LabFixture.waitUntil("release of port " + port, () -> {
-                PortReservation reservation = PortReservation.tryReserve(port);
-                return reservation != null && ports.add(reservation);
-            });
-        }
-        Path lab = directory.resolve("lab");
-        ArchiveExtractor.extractArchive(Path.of("src/test/fixtures/0.1.0-lab.tar.gz"), lab, Long.MAX_VALUE);
-        runCommand(directory, "lab credentials --config lab/lab.yaml", 0);
+        Path lab = extractFixture("0.1.0");
         try (CommandProcess _ = CommandProcess.startCommand(directory, "lab up --directory lab");
                 LabClient client = new LabClient(
                         ClientConfig.loadFile(lab.resolve("credentials/clients/admin.yaml")), LabFixture.TIMEOUT)) {
@@ -78,12 +75,76 @@ class LabUpgradeTest {
                             .getSchedule());
 
             for (RunStatus run : runs.subList(1, 3)) {
-                Verdict verdict = readVerdict(fetchRun(client, client.awaitRun(run.runId(), _ -> {})));
+                RunStatus last = client.awaitRun(run.runId(), _ -> {});
+                Verdict verdict = readVerdict(fetchRun(client, last));
                 assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
                 assertThat(verdict.rulesVersion()).isEqualTo(Verdict.RULES_VERSION);
+                assertThat(Duration.ofMillis(verdict.timings().totalMs()))
+                        .as("the time without the wait in the queue")
+                        .isLessThanOrEqualTo(Duration.between(
+                                last.startedAt(), last.completion().finishedAt()));
             }
             runCommand(directory, "lab purge " + finished + " --lab lab/credentials/clients/admin.yaml", 0);
         }
+    }
+
+    @Test
+    void shouldFinishPublishedRunWithItsLogsAndRerunItIfTheRulesChangeItsOutcome() throws Exception {
+        Path lab = extractFixture("0.2.0");
+
+        try (CommandProcess _ = CommandProcess.startCommand(directory, "lab up --directory lab");
+                LabClient client = new LabClient(
+                        ClientConfig.loadFile(lab.resolve("credentials/clients/admin.yaml")), LabFixture.TIMEOUT)) {
+            List<RunStatus> runs = client.listRuns(new RunQuery(null, null, null, null, 10))
+                    .runs()
+                    .reversed();
+            List<RunStatus> statuses = new ArrayList<>(List.of(runs.get(1)));
+            LabFixture.waitUntil("the end of the published run", () -> {
+                statuses.add(client.getRun(runs.get(1).runId()));
+                return statuses.getLast().state().isFinal();
+            });
+            RunStatus published = statuses.removeLast();
+            assertThat(statuses)
+                    .filteredOn(status -> status.completion() == null)
+                    .allSatisfy(status -> {
+                        assertThat(status.state()).isEqualTo(RunState.PUBLISHED);
+                        assertThat(status.progress().outcome()).isEqualTo(Outcome.PASS);
+                    });
+
+            Path output = fetchRun(client, published);
+            assertThat(output.resolve("logs/host-7.log")).exists();
+            assertThat(output.resolve("logs/missing-logs.txt")).doesNotExist();
+            RunVerifier.Result result = RunVerifier.verifyDirectory(output, null);
+            assertThat(result.verdict()).returns(Outcome.PASS, Verdict::outcome).returns(2, Verdict::rulesVersion);
+            boolean isChanged = result.judgedVerdict().outcome() != Outcome.PASS;
+            assertThat(published.completion().rerunId() != null).isEqualTo(isChanged);
+            assertThat(published.completion().warnings()).hasSize(isChanged ? 1 : 0);
+
+            Path finished = fetchRun(client, runs.get(0));
+            assertThat(finished.resolve("verdict.json")).hasSameBinaryContentAs(lab.resolve("verdict.json"));
+            runCommand(directory, "verify " + finished + " --public-key lab/public-key.pem", 0);
+
+            String interruptedId = runs.get(2).runId();
+            LabFixture.waitUntil(
+                    "the end of the interrupted run",
+                    () -> client.getRun(interruptedId).state().isFinal());
+            RunStatus interrupted = client.getRun(interruptedId);
+            assertThat(readVerdict(fetchRun(client, interrupted)).outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+            assertThat(interrupted.completion().rerunId()).isNotNull();
+        }
+    }
+
+    private Path extractFixture(String version) throws Exception {
+        for (int port : FIXTURE_PORTS) {
+            LabFixture.waitUntil("release of port " + port, () -> {
+                PortReservation reservation = PortReservation.tryReserve(port);
+                return reservation != null && ports.add(reservation);
+            });
+        }
+        Path lab = directory.resolve("lab");
+        ArchiveExtractor.extractArchive(Path.of("src/test/fixtures/" + version + "-lab.tar.gz"), lab, Long.MAX_VALUE);
+        runCommand(directory, "lab credentials --config lab/lab.yaml", 0);
+        return lab;
     }
 
     private Path fetchRun(LabClient client, RunStatus run) throws Exception {
