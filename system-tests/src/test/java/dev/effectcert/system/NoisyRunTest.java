@@ -1,0 +1,45 @@
+package dev.effectcert.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.verdict.Outcome;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NoisyRunTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"effectively-once-rare-rerun, PASS", "effectively-once, FAIL"})
+    void shouldGiveNoWrongOutcomeWithSlowHealthChecksALongPollAndAPausedAgent(String variant, Outcome wrongOutcome)
+            throws Exception {
+        List<String> command = new ArrayList<>(List.of("env", "VARIANT_HEALTH_DELAY_MS=300", "VARIANT_LONG_POLL=true"));
+        command.add(CommandProcess.LAUNCHER
+                .resolveSibling("scripts/run-with-pauses")
+                .toString());
+        command.addAll(List.of(
+                ("agent-0 4 1 0.3 --profile quick --seed 1 --output out --engine reference:" + variant).split(" ")));
+        try (CommandProcess run = new CommandProcess(directory, command)) {
+            run.getHandle().onExit().get(5, TimeUnit.MINUTES);
+        }
+
+        Path output = directory.resolve("out");
+        RunEvidence evidence = new RunEvidence(output);
+        assertThat(evidence.listEvents(AgentStalled.class, _ -> true)).isNotEmpty();
+        assertThat(evidence.listEvents(
+                        RequestsProfiled.class,
+                        profile -> profile.waitingShapes().contains("bytes await cancellation")))
+                .isNotEmpty();
+        assertThat(CommandProcess.readVerdict(output).outcome()).isNotEqualTo(wrongOutcome);
+        GroundTruthComparison.assertMatchesGroundTruth(output);
+    }
+}
