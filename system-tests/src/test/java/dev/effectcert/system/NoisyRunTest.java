@@ -37,7 +37,7 @@ class NoisyRunTest {
         assertThat(evidence.listEvents(AgentStalled.class, _ -> true)).isNotEmpty();
         assertThat(evidence.listEvents(
                         RequestsProfiled.class,
-                        profile -> profile.waitingShapes().contains("bytes await cancellation")))
+                        profile -> profile.waitingShapes().contains("AWAITCANCELLATION")))
                 .isNotEmpty();
         assertThat(CommandProcess.readVerdict(output).outcome()).isNotEqualTo(wrongOutcome);
         GroundTruthComparison.assertMatchesGroundTruth(output);

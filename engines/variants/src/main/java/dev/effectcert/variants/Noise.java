@@ -10,7 +10,6 @@ import dev.effectcert.sdk.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
@@ -41,12 +40,9 @@ final class Noise {
 
     /** Keeps a request to the store unanswered for as long as a step runs, as a poll for its cancellation would. */
     private static final class LongPoll extends StepRunner {
-        private static final byte[] BODY = "await cancellation".getBytes(StandardCharsets.US_ASCII);
-        // The store does not answer an incomplete message.
-        private static final byte[] REQUEST = ByteBuffer.allocate(Integer.BYTES + BODY.length)
-                .putInt(BODY.length + 1)
-                .put(BODY)
-                .array();
+        // The last string encodes a null body, which the store never answers.
+        private static final byte[] REQUEST =
+                "*3\r\n$17\r\nAwaitCancellation\r\n$1\r\n0\r\n$1\r\n\377\r\n".getBytes(StandardCharsets.ISO_8859_1);
 
         private final StepRunner runner;
 

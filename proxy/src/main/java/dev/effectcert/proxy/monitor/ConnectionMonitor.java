@@ -17,7 +17,7 @@ final class ConnectionMonitor implements ConnectionObserver {
 
     private long lastOutgoingNs;
     private long lastIncomingNs;
-    private long lastReplyNs = Long.MIN_VALUE;
+    private boolean hasUnframedRequest;
 
     ConnectionMonitor(LinkMonitor host, LinkKind kind) {
         this.host = host;
@@ -50,6 +50,7 @@ final class ConnectionMonitor implements ConnectionObserver {
     @Override
     public void onRequestStarted(Request request) {
         startTimesNs.put(request, lastOutgoingNs);
+        hasUnframedRequest |= !request.isFramed();
         // A claim link carries no renewal, and its waits are mostly for the locks of racers that the harness holds.
         if (kind != LinkKind.CLAIM) {
             host.delays.onRequestStarted(request);
@@ -59,7 +60,6 @@ final class ConnectionMonitor implements ConnectionObserver {
     @Override
     public void onRequestEnded(Request request) {
         startTimesNs.remove(request);
-        lastReplyNs = lastIncomingNs;
         if (kind != LinkKind.CLAIM) {
             host.delays.onRequestEnded(request);
         }
@@ -72,8 +72,8 @@ final class ConnectionMonitor implements ConnectionObserver {
         }
         boolean isRequestPending =
                 cause == CloseCause.REFUSED || startTimesNs.keySet().stream().anyMatch(Request::isFramed);
-        // An orderly end directly follows a final reply, as in HTTP/1.0, or the host's own last message.
-        boolean isOrderly = startTimesNs.isEmpty() && host.isRecent(Math.max(lastReplyNs, lastOutgoingNs));
+        // A framed protocol announces an orderly end. In any other, it directly follows a final reply.
+        boolean isOrderly = hasUnframedRequest && startTimesNs.isEmpty() && host.isRecent(lastIncomingNs);
         if (isRequestPending || !isOrderly) {
             host.recordClosure(isRequestPending);
         }

@@ -81,7 +81,7 @@ class LinkMonitorTest {
     void shouldRecordConnectionsThatAServiceClosesOrRefuses() {
         new Link(LinkKind.SERVICE).sendRequest(0, "/commit").closeConnection(1, CloseCause.SERVER);
         new Link(LinkKind.SERVICE).closeConnection(1, CloseCause.REFUSED);
-        new Link(LinkKind.CLAIM).sendRequest(2, "/lock").sendReply(3, "").closeConnection(900, CloseCause.SERVER);
+        new Link(LinkKind.CLAIM).sendRequest(2, "/lock").sendReply(3, "").closeConnection(4, CloseCause.SERVER);
 
         assertThat(recorder.events)
                 .containsExactly(

@@ -96,6 +96,10 @@ public final class StoreServer implements AutoCloseable {
         try (MessageChannel channel = new MessageChannel(socket)) {
             while (true) {
                 MessageChannel.Message message = channel.receiveMessage();
+                if (message.body() == null) {
+                    // A message without a body asks for nothing, and gets no reply.
+                    continue;
+                }
                 if (!(message.body() instanceof Request request)) {
                     throw new IOException("message " + message.id() + " is not a request");
                 }
