@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.verdict.Outcome;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,13 +23,12 @@ class NoisyRunTest {
     @CsvSource({"effectively-once-rare-rerun, PASS", "effectively-once, FAIL"})
     void shouldGiveNoWrongOutcomeWithSlowHealthChecksALongPollAndAPausedAgent(String variant, Outcome wrongOutcome)
             throws Exception {
-        List<String> command = new ArrayList<>(List.of("env", "VARIANT_HEALTH_DELAY_MS=300", "VARIANT_LONG_POLL=true"));
-        command.add(CommandProcess.LAUNCHER
-                .resolveSibling("scripts/run-with-pauses")
-                .toString());
-        command.addAll(List.of(
-                ("agent-0 4 1 0.3 --profile quick --seed 1 --output out --engine reference:" + variant).split(" ")));
-        try (CommandProcess run = new CommandProcess(directory, command)) {
+        try (CommandProcess copy =
+                startScript("copy-variant " + variant + " engine VARIANT_HEALTH_DELAY_MS=300 VARIANT_LONG_POLL=true")) {
+            copy.assertExitCode(0);
+        }
+        try (CommandProcess run =
+                startScript("run-with-pauses agent-0 4 1 0.3 --profile quick --seed 1 --output out --engine engine")) {
             run.getHandle().onExit().get(5, TimeUnit.MINUTES);
         }
 
@@ -41,5 +41,15 @@ class NoisyRunTest {
                 .isNotEmpty();
         assertThat(CommandProcess.readVerdict(output).outcome()).isNotEqualTo(wrongOutcome);
         GroundTruthComparison.assertMatchesGroundTruth(output);
+    }
+
+    private CommandProcess startScript(String commandLine) throws IOException {
+        List<String> command = new ArrayList<>(List.of(commandLine.split(" ")));
+        command.set(
+                0,
+                CommandProcess.LAUNCHER
+                        .resolveSibling("scripts/" + command.getFirst())
+                        .toString());
+        return new CommandProcess(directory, command);
     }
 }

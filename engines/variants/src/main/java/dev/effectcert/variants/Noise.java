@@ -13,7 +13,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
-/** Harmless behavior that resembles a stall. Environment variables add it to any variant, whose outcome must not change. */
+/** Harmless behavior that resembles a stall. A manifest's {@code host.environment} adds it to any variant. */
 final class Noise {
     private static final String HEALTH_DELAY_VARIABLE = "VARIANT_HEALTH_DELAY_MS";
     private static final String LONG_POLL_VARIABLE = "VARIANT_LONG_POLL";
