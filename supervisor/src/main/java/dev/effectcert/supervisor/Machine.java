@@ -1,6 +1,6 @@
 package dev.effectcert.supervisor;
 
-import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -23,15 +23,18 @@ public interface Machine {
 
     default long measureAvailableBytes() {
         // The bean reflects a container's limit, but its free size leaves out reclaimable page cache.
-        OperatingSystemMXBean system = getSystem();
+        UnixOperatingSystemMXBean system = getSystem();
         long availableBytes = readMemoryField("MemAvailable");
         return system.getTotalMemorySize() < readMemoryField("MemTotal")
                 ? Math.min(availableBytes, system.getFreeMemorySize() + readContainerCacheBytes())
                 : availableBytes;
     }
 
-    private static OperatingSystemMXBean getSystem() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    /** Returns the share of this process's limit on open files that is in use. */
+default double measureDescriptorUsage() { return (double) getSystem().getOpenFileDescriptorCount() / getSystem().getMaxFileDescriptorCount(); }
+
+private static UnixOperatingSystemMXBean getSystem() {
+        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
     }
 
     private static long readMemoryField(String name) {

@@ -22,7 +22,7 @@ public final class CellCapacity {
     private static final double MAX_PROCESSOR_LOAD = 0.6;
     // The rest is left for the main deployment's load, and for the growth of the cells themselves.
     private static final double MAX_MEMORY_SHARE = 0.5;
-    private static final double MAX_SANDBOX_USAGE = 0.5;
+    private static final double MAX_LIMIT_USAGE = 0.5;
 
     private final int maxCellCount;
     private final Machine machine;
@@ -78,7 +78,7 @@ public final class CellCapacity {
         return liveCount < maxCellCount
                 && startingCount < getMaxStartingCount()
                 && machine.measureAvailableBytes() - (startingCount + 1) * BYTES_PER_STARTING_CELL > reservedBytes
-                && sandboxUsage.getAsDouble() < MAX_SANDBOX_USAGE;
+                && Math.max(sandboxUsage.getAsDouble(), machine.measureDescriptorUsage()) < MAX_LIMIT_USAGE;
     }
 
     private int getMaxStartingCount() {

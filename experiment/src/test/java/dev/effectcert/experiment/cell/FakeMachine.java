@@ -18,7 +18,9 @@ final class FakeMachine implements Machine {
     }
 
     @Override
-    public long measureAvailableBytes() {
+public double measureDescriptorUsage() { return 0; }
+
+@Override public long measureAvailableBytes() {
         return availableMib << 20;
     }
 }
