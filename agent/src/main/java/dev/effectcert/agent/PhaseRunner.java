@@ -69,7 +69,7 @@ final class PhaseRunner {
         context.recordEvent(new PhaseStarted(phase));
         switch (phase) {
             case SERVICES -> {
-                if (context.assignment().runsServices()) {
+                if (context.share().runsServices()) {
                     deployment.startServices();
                 }
             }
@@ -128,7 +128,7 @@ final class PhaseRunner {
     }
 
     private void runControlRaces() {
-        StepTokens tokens = new StepTokens(context.assignment().tokenKey());
+        StepTokens tokens = context.share().stepTokens();
         context.tasks()
                 .runInParallel(
                         context.listOwnGroups(),

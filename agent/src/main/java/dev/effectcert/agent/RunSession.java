@@ -1,5 +1,6 @@
 package dev.effectcert.agent;
 
+import dev.effectcert.agent.api.Assignment;
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.Progress.Failure;
 import dev.effectcert.evidence.Phase;
@@ -12,10 +13,10 @@ import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.experiment.fault.FaultLog;
-import dev.effectcert.experiment.run.Assignment;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.run.RunShare;
 import dev.effectcert.gateway.Gateway;
 import dev.effectcert.gateway.GatewayConfig;
 import dev.effectcert.gateway.HttpGateway;
@@ -56,6 +57,7 @@ final class RunSession implements AutoCloseable {
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(10);
     private static final int HOST_EVENT_LOOP_COUNT = 8;
 
+    private final Assignment assignment;
     private final RunContext context;
     private final Gateway gateway;
     private final TaskScope tasks = new TaskScope(this::recordFailure);
@@ -79,7 +81,14 @@ final class RunSession implements AutoCloseable {
             int maxCellCount,
             Credentials credentials,
             JsonClient tunnelClient) {
+        this.assignment = assignment;
         RunDescription run = assignment.run();
+        RunShare share = new RunShare(
+                run,
+                assignment.agentIndex(),
+                Path.of(assignment.buildDirectory()),
+                new StepTokens(assignment.tokenKey()),
+                assignment.agents());
         Plan plan = run.createPlan();
         String scheduleDigest = plan.computeScheduleDigest();
         if (!scheduleDigest.equals(assignment.scheduleDigest())) {
@@ -91,19 +100,18 @@ final class RunSession implements AutoCloseable {
         RunHooks hooks = new RunHooks(this::stopAtLimit);
         directory = new RunDirectory(runDirectory);
         int hostCount = plan.getGroups().stream()
-                .filter(group -> assignment.ownsGroup(group.index()))
+                .filter(group -> share.ownsGroup(group.index()))
                 .mapToInt(HostGroup::hostCount)
                 .sum();
         // The default limits for one host suffice for the idle hosts and the services of a cell.
         int cellCount = run.hasCells() ? maxCellCount : 0;
-        sandbox = directory.openSandbox(
-                isolation, Path.of(assignment.buildDirectory()), run.manifest(), hostCount + cellCount);
+        sandbox = directory.openSandbox(isolation, share.buildDirectory(), run.manifest(), hostCount + cellCount);
         gateway = HttpGateway.start(
                 new GatewayConfig(
                         run,
                         plan,
                         assignment.agentIndex(),
-                        new StepTokens(assignment.tokenKey()),
+                        share.stepTokens(),
                         assignment.shards(),
                         credentials,
                         sandbox.getTrafficLimits()),
@@ -111,7 +119,7 @@ final class RunSession implements AutoCloseable {
         gateway.listenInNetwork(sandbox.getNetwork());
         directory.getPrograms().setListener(gateway.getRecorder()::recordEvent);
         Vertx vertx = VertxRuntime.createVertx(HOST_EVENT_LOOP_COUNT, sandbox.getNetwork());
-        context = new RunContext(assignment, plan, gateway, tasks, vertx);
+        context = new RunContext(share, plan, gateway, tasks, vertx);
         deployment = context.createMainDeployment(directory, sandbox);
         proxy = context.openProxy(deployment, tunnelClient);
         faultLog = new FaultLog(gateway.getRecorder(), context.listOwnFaults());
@@ -124,7 +132,7 @@ final class RunSession implements AutoCloseable {
     }
 
     Assignment getAssignment() {
-        return context.assignment();
+        return assignment;
     }
 
     LinkProxy getProxy() {
@@ -142,7 +150,7 @@ final class RunSession implements AutoCloseable {
 
     void failRun(String cause) {
         if (isStopped.compareAndSet(false, true)) {
-            String message = "agent " + context.assignment().agentIndex() + " failed: " + cause;
+            String message = "agent " + assignment.agentIndex() + " failed: " + cause;
             stopEngine(new HarnessFailed(message));
             failure = new Failure(Failure.Kind.HARNESS, message);
         }
@@ -245,7 +253,7 @@ final class RunSession implements AutoCloseable {
         try {
             directory.close();
         } catch (IOException e) {
-            LOG.warn("Cannot delete the files of {}", context.assignment(), e);
+            LOG.warn("Cannot delete the files of {}", assignment, e);
         }
     }
 
@@ -264,7 +272,7 @@ final class RunSession implements AutoCloseable {
             try {
                 resource.close();
             } catch (Exception e) {
-                LOG.warn("Cannot release a resource of {}", context.assignment(), e);
+                LOG.warn("Cannot release a resource of {}", assignment, e);
             }
         }
     }
@@ -299,9 +307,8 @@ final class RunSession implements AutoCloseable {
             context.recordEvent(new PhaseAbandoned(Objects.requireNonNull(phase), message));
             failure = new Failure(Failure.Kind.ENGINE_START, message);
         } else {
-            LOG.error("{} failed in phase {}", context.assignment(), phase, cause);
-            String message = "agent %d failed in phase %s: %s"
-                    .formatted(context.assignment().agentIndex(), phase, cause);
+            LOG.error("{} failed in phase {}", assignment, phase, cause);
+            String message = "agent %d failed in phase %s: %s".formatted(assignment.agentIndex(), phase, cause);
             context.recordEvent(new HarnessFailed(message));
             failure = new Failure(Failure.Kind.HARNESS, message);
         }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.agent.api.AgentClient;
+import dev.effectcert.agent.api.Assignment;
 import dev.effectcert.agent.api.HttpAgentClient;
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamSeal;
-import dev.effectcert.experiment.run.Assignment;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifest;

@@ -1,7 +1,7 @@
 package dev.effectcert.coordinator;
 
+import dev.effectcert.agent.api.Assignment;
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.experiment.run.Assignment;
 import dev.effectcert.transport.Address;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.AgentClient;
+import dev.effectcert.agent.api.Assignment;
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.RunEvent;
-import dev.effectcert.experiment.run.Assignment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -31,9 +31,11 @@ public interface Machine {
     }
 
     /** Returns the share of this process's limit on open files that is in use. */
-default double measureDescriptorUsage() { return (double) getSystem().getOpenFileDescriptorCount() / getSystem().getMaxFileDescriptorCount(); }
+    default double measureDescriptorUsage() {
+        return (double) getSystem().getOpenFileDescriptorCount() / getSystem().getMaxFileDescriptorCount();
+    }
 
-private static UnixOperatingSystemMXBean getSystem() {
+    private static UnixOperatingSystemMXBean getSystem() {
         return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
     }
 

@@ -3,7 +3,6 @@ package dev.effectcert.agent.api;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
-import dev.effectcert.experiment.run.Assignment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

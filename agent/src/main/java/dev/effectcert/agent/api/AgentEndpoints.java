@@ -3,7 +3,6 @@ package dev.effectcert.agent.api;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
-import dev.effectcert.experiment.run.Assignment;
 import dev.effectcert.transport.Empty;
 import dev.effectcert.transport.Endpoint;
 import java.util.List;

@@ -9,7 +9,6 @@ import dev.effectcert.agent.api.AgentEndpoints.PollRequest;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
-import dev.effectcert.experiment.run.Assignment;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.JsonClient;

@@ -67,8 +67,8 @@ final class ProcessCell implements Cell, AutoCloseable {
         deployment =
                 new Deployment(context.describeDeployment("cell-" + number + "-", gateway, tasks), launcher, _ -> null);
         proxy = runProxy.openCellProxy(HOST_COUNT, deployment, recorder);
-        int agent = context.assignment().agentIndex();
-        StepTokens tokens = new StepTokens(context.assignment().tokenKey());
+        int agent = context.share().agentIndex();
+        StepTokens tokens = context.share().stepTokens();
         workflows = new CellWorkflows(
                 recorder, dispatches, agent, step -> tokens.mintCellToken(number, step), plan::getPayload);
         faults = new CellFaults(recorder, deployment, tasks, agent);

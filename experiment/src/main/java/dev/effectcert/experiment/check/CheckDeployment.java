@@ -3,9 +3,9 @@ package dev.effectcert.experiment.check;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.experiment.race.RaceDriver;
 import dev.effectcert.experiment.race.Races;
-import dev.effectcert.experiment.run.Assignment;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.run.RunShare;
 import dev.effectcert.gateway.Gateway;
 import dev.effectcert.gateway.GatewayConfig;
 import dev.effectcert.gateway.HttpGateway;
@@ -43,20 +43,13 @@ final class CheckDeployment implements AutoCloseable {
     CheckDeployment(Manifest manifest, Path buildDirectory, RunDirectory directory, CheckHooks hooks, EventLog log) {
         RunDescription run = new RunDescription("check", "", "", 0, manifest, Profiles.load(Profiles.QUICK), 1, 1, 1);
         Plan plan = run.createPlan();
-        Assignment assignment = new Assignment(
-                run,
-                plan.computeScheduleDigest(),
-                0,
-                buildDirectory.toString(),
-                StepTokens.generateKey(),
-                List.of(List.of()),
-                List.of(Address.ofLoopback(0)));
+        RunShare share = new RunShare(
+                run, 0, buildDirectory, new StepTokens(StepTokens.generateKey()), List.of(Address.ofLoopback(0)));
         Gateway gateway = new HttpGateway(
-                new GatewayConfig(
-                        run, plan, 0, new StepTokens(assignment.tokenKey()), assignment.shards(), credentials),
+                new GatewayConfig(run, plan, 0, share.stepTokens(), List.of(List.of()), credentials),
                 hooks,
                 (eventLoop, _) -> log.openWriter(eventLoop));
-        context = new RunContext(assignment, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx);
+        context = new RunContext(share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx);
         deployment = context.createMainDeployment(directory, Sandbox.UNCONFINED);
         proxy = context.openProxy(deployment, new JsonClient(vertx, credentials));
     }

@@ -44,7 +44,7 @@ final class CheckDriver {
     CheckDriver(CheckDeployment deployment, EventLog log) {
         this.deployment = deployment;
         this.log = log;
-        tokens = new StepTokens(deployment.getContext().assignment().tokenKey());
+        tokens = deployment.getContext().share().stepTokens();
         timeout = deployment.getContext().plan().getProgressTimeout();
     }
 

@@ -8,20 +8,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The routes to the main deployment's processes on other agents. */
-record RemoteRoutes(Assignment assignment, List<HostGroup> groups) implements LinkRoutes {
+record RemoteRoutes(RunShare share, List<HostGroup> groups) implements LinkRoutes {
     @Override
     public @Nullable Route findRoute(LinkTarget target) {
         int agent = switch (target) {
-            case LinkTarget.Service _ -> Assignment.SERVICE_AGENT;
+            case LinkTarget.Service _ -> RunShare.SERVICE_AGENT;
             case LinkTarget.Host(int host) ->
                 groups.stream()
                         .filter(group -> group.containsHost(host))
                         .findFirst()
-                        .map(group -> assignment.run().getAgentOfGroup(group.index()))
-                        .orElse(assignment.agentIndex());
+                        .map(group -> share.run().getAgentOfGroup(group.index()))
+                        .orElse(share.agentIndex());
         };
-        return agent == assignment.agentIndex()
+        return agent == share.agentIndex()
                 ? null
-                : new Route.Remote(assignment.agents().get(agent));
+                : new Route.Remote(share.agents().get(agent));
     }
 }

@@ -15,12 +15,11 @@ import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.transport.JsonClient;
 import io.vertx.core.Vertx;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** What every part of an agent's run needs. */
-public record RunContext(Assignment assignment, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx) {
+public record RunContext(RunShare share, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx) {
     public void recordEvent(Event event) {
         gateway.getRecorder().recordEvent(event);
     }
@@ -30,20 +29,20 @@ public record RunContext(Assignment assignment, Plan plan, Gateway gateway, Task
         return new Deployment(
                 describeDeployment("", gateway, tasks),
                 createLauncher(directory, sandbox, plan.getProfile().hosts()),
-                new RemoteRoutes(assignment, plan.getGroups()));
+                new RemoteRoutes(share, plan.getGroups()));
     }
 
     public LinkProxy openProxy(Deployment mainDeployment, JsonClient tunnelClient) {
         return new LinkProxy(
                 new LinkSettings(plan.getManifest(), plan.getProfile().hosts(), plan.getStallThreshold()),
-                assignment.run().runId(),
+                share.run().runId(),
                 mainDeployment,
                 tunnelClient,
                 gateway.getRecorder());
     }
 
     public EngineLauncher createLauncher(RunDirectory directory, Sandbox sandbox, int hostCount) {
-        return new EngineLauncher(Path.of(assignment.buildDirectory()), directory, sandbox, hostCount);
+        return new EngineLauncher(share.buildDirectory(), directory, sandbox, hostCount);
     }
 
     public DeploymentContext describeDeployment(
@@ -68,19 +67,19 @@ public record RunContext(Assignment assignment, Plan plan, Gateway gateway, Task
 
     public List<HostGroup> listOwnGroups() {
         return plan.getGroups().stream()
-                .filter(group -> assignment.ownsGroup(group.index()))
+                .filter(group -> share.ownsGroup(group.index()))
                 .toList();
     }
 
     public List<PlannedWorkflow> listOwnWorkflows(PlannedWorkflow.Purpose purpose) {
         return plan.getWorkflows().stream()
-                .filter(workflow -> workflow.purpose() == purpose && assignment.ownsGroup(workflow.group()))
+                .filter(workflow -> workflow.purpose() == purpose && share.ownsGroup(workflow.group()))
                 .toList();
     }
 
     public List<Fault> listOwnFaults() {
         return plan.getFaults().stream()
-                .filter(fault -> assignment.ownsGroup(fault.group()))
+                .filter(fault -> share.ownsGroup(fault.group()))
                 .toList();
     }
 }

@@ -4,7 +4,6 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
 import dev.effectcert.experiment.race.RaceDriver;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.RunContext;
-import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.Workflow;
@@ -44,7 +43,7 @@ public final class WorkflowDriver implements RaceDriver {
         this.progress = progress;
         this.dispatcher = dispatcher;
         plan = context.plan();
-        factory = new WorkflowFactory(plan, new StepTokens(context.assignment().tokenKey()));
+        factory = new WorkflowFactory(plan, context.share().stepTokens());
         client = new WorkflowClient(context, deployment, factory, progress);
         states = plan.getWorkflows().stream().map(WorkflowState::new).toList();
     }

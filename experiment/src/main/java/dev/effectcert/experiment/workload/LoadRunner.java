@@ -64,7 +64,7 @@ public final class LoadRunner {
         long startNs = System.nanoTime();
         long offeredStepCount = 0;
         for (PlannedWorkflow workflow : listInStartOrder(plan)) {
-            if (context.assignment().ownsGroup(workflow.group())) {
+            if (context.share().ownsGroup(workflow.group())) {
                 // Start times come from the plan alone, so a slow start delays no later one.
                 long dueNs = startNs
                         + TimeUnit.SECONDS.toNanos(offeredStepCount)

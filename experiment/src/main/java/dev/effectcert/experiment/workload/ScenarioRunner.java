@@ -35,7 +35,7 @@ public final class ScenarioRunner {
     public ScenarioRunner(RunComponents components) {
         this.components = components;
         context = components.context();
-        records = new ScenarioRecords(context.assignment().run(), context.plan());
+        records = new ScenarioRecords(context.share().run(), context.plan());
         spares = context.plan().getSpareRounds().stream()
                 .flatMap(this::selectOwnScenarios)
                 .toList();
@@ -104,7 +104,7 @@ public final class ScenarioRunner {
     }
 
     private Stream<Scenario> selectOwnScenarios(List<Scenario> scenarios) {
-        return scenarios.stream().filter(scenario -> context.assignment().ownsGroup(scenario.group()));
+        return scenarios.stream().filter(scenario -> context.share().ownsGroup(scenario.group()));
     }
 
     private List<Scenario> selectJointScenarios(List<Scenario> scenarios) {
@@ -155,7 +155,7 @@ public final class ScenarioRunner {
 
     private ScenarioResult recordResult(Scenario scenario) {
         // Only the judge sees a sibling branch that ran on another agent.
-        long remoteSiblingNs = context.assignment().run().agentCount() > 1 ? 0 : Long.MAX_VALUE;
+        long remoteSiblingNs = context.share().run().agentCount() > 1 ? 0 : Long.MAX_VALUE;
         ScenarioResult result = records.evaluateScenario(scenario, Long.MAX_VALUE, remoteSiblingNs)
                 .result();
         context.recordEvent(new ScenarioEnded(scenario.id(), result));

@@ -18,9 +18,12 @@ final class FakeMachine implements Machine {
     }
 
     @Override
-public double measureDescriptorUsage() { return 0; }
+    public double measureDescriptorUsage() {
+        return 0;
+    }
 
-@Override public long measureAvailableBytes() {
+    @Override
+    public long measureAvailableBytes() {
         return availableMib << 20;
     }
 }

@@ -1,4 +1,4 @@
-package dev.effectcert.experiment.run;
+package dev.effectcert.agent.api;
 
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.transport.Address;
@@ -22,7 +22,6 @@ public record Assignment(
         String tokenKey,
         List<List<Address>> shards,
         List<Address> agents) {
-    static final int SERVICE_AGENT = 0;
 
     public Assignment {
         if (agents.size() != run.agentCount() || shards.size() != run.shardCount()) {
@@ -30,15 +29,6 @@ public record Assignment(
                     .formatted(run.agentCount(), run.shardCount(), agents.size(), shards.size()));
         }
         Objects.checkIndex(agentIndex, agents.size());
-    }
-
-    /** Returns whether this agent runs the main deployment's services. */
-    public boolean runsServices() {
-        return agentIndex == SERVICE_AGENT;
-    }
-
-    public boolean ownsGroup(int group) {
-        return run.getAgentOfGroup(group) == agentIndex;
     }
 
     @Override
