@@ -1,0 +1,36 @@
+package dev.effectcert.plan.experiment;
+
+/** What an experiment does at a point. "The host" is the one that reached the point. */
+public enum ActionKind {
+    DELAY_MESSAGE("delay the message"),
+    DROP_MESSAGE("drop the message and reset its connection"),
+    RACE_POLLS("race all hosts' polls after holding them"),
+    CRASH_HOST("crash the host"),
+    STOP_HOST("stop the host gracefully"),
+    PAUSE_HOST("pause the host"),
+    PARTITION_HOST("partition the host"),
+    RESET_CONNECTIONS("reset the host's connections"),
+    RESTART_OTHER_HOST("restart another host"),
+    CRASH_SERVICES("crash the services"),
+    ANSWER_UNAVAILABLE("answer 503"),
+    ANSWER_TOO_MANY_REQUESTS("answer 429"),
+    CLOSE_RECEIVER_CONNECTION("close the connection without applying the effect"),
+    EXHAUST_RETRIES("answer 503 until the retries run out"),
+    WITHHOLD_ACK("withhold the ack"),
+    WITHHOLD_ALL_ACKS("withhold every ack until the retries run out"),
+    SUBMIT_AGAIN("submit the workflow to every host"),
+    DISPATCH_TO_RIVALS("dispatch the workflow to every host"),
+    HOLD_STEP("keep the step's body running"),
+    OCCUPY_WORKERS("occupy every worker");
+
+    private final String description;
+
+    ActionKind(String description) {
+        this.description = description;
+    }
+
+    /** Returns an imperative clause. */
+    public String describeAction() {
+        return description;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.effectcert.plan.experiment;
+
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.Sha256;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** One workflow and the faults that it meets, in order. It runs on any cell of its engine, without a trace. */
+public record Experiment(WorkflowShape workflow, Precondition precondition, List<Injection> injections) {
+    private static final int ID_LENGTH = 12;
+
+    public Experiment {
+        injections = List.copyOf(injections);
+    }
+
+    /** Returns a digest of the content, so equal experiments have equal ids in every run. */
+    public String computeId() {
+        String digest = Sha256.digestBytes(Json.encode(this));
+        return digest.substring(digest.length() - ID_LENGTH);
+    }
+
+    public Experiment withInjections(List<Injection> otherInjections) {
+        return new Experiment(workflow, precondition, otherInjections);
+    }
+
+    /** Returns one sentence. */
+    public String describeExperiment() {
+        String faults = injections.stream().map(Injection::describeInjection).collect(Collectors.joining("; then "));
+        return "In " + workflow.describeShape() + precondition.getSuffix() + ": "
+                + (faults.isEmpty() ? "no fault" : faults) + ".";
+    }
+}

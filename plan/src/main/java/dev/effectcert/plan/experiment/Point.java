@@ -1,0 +1,65 @@
+package dev.effectcert.plan.experiment;
+
+/**
+ * An event in the life of a workflow, at its first occurrence after the experiment's previous fault.
+ *
+ * @param step for a message, the number of steps with an effect so far; otherwise the index of the step
+ * @param shape for a message, the shape of its request; otherwise empty
+ * @param filter tells the workflow's messages from others of the same shape
+ */
+public record Point(Kind kind, int step, String shape, Filter filter) {
+    public static final Point SUBMISSION = atStep(Kind.SUBMISSION, 0);
+    public static final Point COMPLETION = atStep(Kind.COMPLETION, 0);
+    public static final Point PREVIOUS_FAULT = atStep(Kind.PREVIOUS_FAULT, 0);
+
+    public enum Kind {
+        /** The workflow is about to be submitted. */
+        SUBMISSION,
+        REQUEST,
+        REPLY,
+        /** A message to a host that answers no request. */
+        PUSH,
+        GATE,
+        /** The gateway has read an attempt, and can still refuse it. */
+        ATTEMPT,
+        /** The effect is stored, and its ack is not yet sent. */
+        EFFECT,
+        /** A status response has shown the workflow complete. */
+        COMPLETION,
+        /** The previous fault has just been applied. */
+        PREVIOUS_FAULT;
+
+        public boolean isMessage() {
+            return this == REQUEST || this == REPLY || this == PUSH;
+        }
+    }
+
+    public enum Filter {
+        /** The message, or an earlier one of its transaction, contains the workflow's id. */
+        NAMES_WORKFLOW,
+        /** The message, or an earlier one of its transaction, is a reply with rows. */
+        HAS_ROWS,
+        ANY
+    }
+
+    /** Returns a point that is not a message. */
+    public static Point atStep(Kind kind, int step) {
+        return new Point(kind, step, "", Filter.ANY);
+    }
+
+    /** Returns a clause, such as "at the gate of step 1". */
+    public String describePoint() {
+        String progress = " after " + step + (step == 1 ? " effect" : " effects");
+        return switch (kind) {
+            case SUBMISSION -> "before the submission";
+            case REQUEST -> "at the request \"" + shape + "\"" + progress;
+            case REPLY -> "at the reply to \"" + shape + "\"" + progress;
+            case PUSH -> "at the pushed message \"" + shape + "\"" + progress;
+            case GATE -> "at the gate of step " + step;
+            case ATTEMPT -> "at an attempt of step " + step;
+            case EFFECT -> "between the effect of step " + step + " and its ack";
+            case COMPLETION -> "after completion";
+            case PREVIOUS_FAULT -> "at once";
+        };
+    }
+}

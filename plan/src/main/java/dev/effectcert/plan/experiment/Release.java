@@ -1,0 +1,27 @@
+package dev.effectcert.plan.experiment;
+
+/**
+ * When an action is healed. A wait for an event ends at {@code recoveryDeadline}: that nobody came is a result, and the
+ * experiment has still landed.
+ */
+public enum Release {
+    /** As soon as the action has taken effect. */
+    AT_ONCE(""),
+    /** Once {@code takeoverTimeout} and {@code ackTimeout} have both passed by a margin. */
+    PAST_TIMEOUTS(" for longer than a lease"),
+    /** Once a further execution of the workflow waits at a gate. */
+    SUCCESSOR_AT_GATE(" until a successor is at its gate"),
+    /** Once an execution of a later step waits at its gate. */
+    NEXT_STEP_AT_GATE(" until the next step is at its gate"),
+    COMPLETION(" until the workflow is complete");
+
+    private final String suffix;
+
+    Release(String suffix) {
+        this.suffix = suffix;
+    }
+
+    String getSuffix() {
+        return suffix;
+    }
+}
