@@ -47,6 +47,11 @@ public record Point(Kind kind, int step, String shape, Filter filter) {
         return new Point(kind, step, "", Filter.ANY);
     }
 
+    /** Returns the last step whose gate is certain to have been entered at this point. */
+    public int computeLatestGate() {
+        return kind.isMessage() ? step - 1 : step;
+    }
+
     /** Returns a clause, such as "at the gate of step 1". */
     public String describePoint() {
         String progress = " after " + step + (step == 1 ? " effect" : " effects");

@@ -3,7 +3,7 @@ package dev.effectcert.plan.experiment;
 /** The state that an experiment sets up before its first fault. */
 public enum Precondition {
     NONE(""),
-    /** The last tested step waits at its gate for longer than a lease, which settles the steps before it. */
+    /** The last gate before the point is held for longer than a lease, which settles the steps before it. */
     SETTLED_STEP(" with a settled step"),
     /** Other workflows wait at their gates throughout, one on each host that takes one. */
     SECOND_WORKFLOW(" beside a second workflow that waits at its gate");

@@ -21,6 +21,10 @@ public enum Release {
         this.suffix = suffix;
     }
 
+    public boolean awaitsEvent() {
+        return this != AT_ONCE && this != PAST_TIMEOUTS;
+    }
+
     String getSuffix() {
         return suffix;
     }

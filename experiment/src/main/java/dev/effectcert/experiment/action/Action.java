@@ -1,0 +1,49 @@
+package dev.effectcert.experiment.action;
+
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import java.util.Optional;
+
+/**
+ * One fault, which its constructor begins to apply. No method blocks, and the interpreter makes one call at a time.
+ *
+ * <p>The message, attempt or ack at the action's point is offered to it first. If the action does not take it, the
+ * interpreter holds it until the action is confirmed, so that the host cannot get past the point before the fault.
+ */
+public interface Action {
+    enum Status {
+        PENDING,
+        APPLIED,
+        /** The engine gave the action nothing to act on. */
+        INAPPLICABLE,
+        /** The target was down, or under another fault. */
+        FAILED
+    }
+
+    /** Called until it returns another status than {@code PENDING}. */
+    Status confirmAction();
+
+    /** Returns false while the action has more to do, whatever its release. The hold timeout overrides it. */
+    default boolean isReadyToHeal() {
+        return true;
+    }
+
+    /** Called, whatever the status was, until it returns true: the fault has then ended and is recorded. */
+    boolean healAction();
+
+    default Decision interceptMessage(Message message) {
+        return Decision.PASS;
+    }
+
+    default Optional<Refusal> chooseRefusal(Attempt attempt) {
+        return Optional.empty();
+    }
+
+    /** Returns whether the action takes over {@code ack}. */
+    default boolean takeAck(Attempt attempt, PendingResponse ack) {
+        return false;
+    }
+}

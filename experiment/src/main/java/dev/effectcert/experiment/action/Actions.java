@@ -1,0 +1,53 @@
+package dev.effectcert.experiment.action;
+
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.experiment.ActionKind;
+
+/** Maps each kind of action to its class. */
+public final class Actions {
+    private Actions() {}
+
+    public static Action applyAction(ActionKind kind, ActionContext context) {
+        Cell cell = context.cell();
+        int host = context.getHost();
+        int step = context.getStep();
+        CellWorkflow workflow = context.workflow().getDeclaration();
+        return switch (kind) {
+            case DELAY_MESSAGE -> new DelayMessage(context);
+            case DROP_MESSAGE -> new DropMessage(context);
+            case RACE_POLLS -> new RacePolls(context);
+            case CRASH_HOST -> new ProcessFault(cell.crashHost(host, step));
+            case STOP_HOST -> new ProcessFault(cell.stopHost(host, step));
+            case PAUSE_HOST -> new ProcessFault(cell.pauseHost(host, step));
+            case PARTITION_HOST -> new ProcessFault(cell.partitionHost(host, choosePartition(cell), step));
+            case RESET_CONNECTIONS -> new ResetConnections(context);
+            case RESTART_OTHER_HOST -> new ProcessFault(cell.crashHost(chooseOtherHost(cell, host), step));
+            case CRASH_SERVICES -> new ProcessFault(cell.crashServices(step));
+            case ANSWER_UNAVAILABLE -> new RefuseAttempt(context, Refusal.UNAVAILABLE);
+            case ANSWER_TOO_MANY_REQUESTS -> new RefuseAttempt(context, Refusal.TOO_MANY_REQUESTS);
+            case CLOSE_RECEIVER_CONNECTION -> new RefuseAttempt(context, Refusal.CONNECTION_CLOSED);
+            case EXHAUST_RETRIES -> new RefuseRetries(context);
+            case WITHHOLD_ACK -> new WithholdAck(context);
+            case WITHHOLD_ALL_ACKS -> new WithholdAllAcks(context);
+            case SUBMIT_AGAIN -> new CallEveryHost(context, other -> cell.submitWorkflow(workflow, other));
+            case DISPATCH_TO_RIVALS -> new CallEveryHost(context, other -> cell.dispatchWorkflow(workflow, other));
+            case HOLD_STEP -> new HoldStep();
+            case OCCUPY_WORKERS -> new OccupyWorkers(context);
+        };
+    }
+
+    /** The host keeps its link to the receiver, so that it can still send an effect that it no longer owns. */
+    private static Partition choosePartition(Cell cell) {
+        boolean hasServices = !cell.getManifest().services().isEmpty();
+        return new Partition(
+                hasServices ? Partition.Target.SERVICES : Partition.Target.PEERS, Partition.Direction.BOTH);
+    }
+
+    private static int chooseOtherHost(Cell cell, int host) {
+        int nextHost = (host + 1) % cell.getHostCount();
+        return cell.isHostAvailable(nextHost) ? nextHost : (nextHost + 1) % cell.getHostCount();
+    }
+}

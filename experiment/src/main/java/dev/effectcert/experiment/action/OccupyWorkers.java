@@ -1,0 +1,37 @@
+package dev.effectcert.experiment.action;
+
+import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
+import java.util.stream.IntStream;
+
+/** Adds workflows that wait at their gates until one finds no worker, so that later ones wait in a queue or a buffer. */
+final class OccupyWorkers implements Action {
+    static final int MAX_WORKFLOWS_PER_HOST = 128;
+    private static final int BATCH_SIZE_PER_HOST = 4;
+
+    private final ActionContext context;
+
+    OccupyWorkers(ActionContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public Status confirmAction() {
+        BackgroundWorkflows background = context.background();
+        int hostCount = context.cell().getHostCount();
+        if (background.hasQueuedSteps()) {
+            return background.isSaturated(context.times().getExpiryTime()) ? Status.APPLIED : Status.PENDING;
+        }
+        if (background.getWorkflowCount() >= MAX_WORKFLOWS_PER_HOST * hostCount) {
+            return Status.INAPPLICABLE;
+        }
+        IntStream.range(0, BATCH_SIZE_PER_HOST * hostCount)
+                .forEach(index -> background.submitWorkflow(index % hostCount));
+        return Status.PENDING;
+    }
+
+    @Override
+    public boolean healAction() {
+        context.background().openGates();
+        return true;
+    }
+}

@@ -1,0 +1,22 @@
+package dev.effectcert.experiment.action;
+
+import dev.effectcert.experiment.cell.CellFault;
+import java.util.concurrent.CompletableFuture;
+
+/** A crash, stop, pause or partition, which the cell applies and records. */
+record ProcessFault(CellFault fault) implements Action {
+    @Override
+    public Status confirmAction() {
+        CompletableFuture<Boolean> application = fault.getApplication();
+        if (!application.isDone()) {
+            return Status.PENDING;
+        }
+        return application.join() ? Status.APPLIED : Status.FAILED;
+    }
+
+    @Override
+    public boolean healAction() {
+        // getNow throws if the target did not start again.
+        return fault.healFault().thenApply(_ -> true).getNow(false);
+    }
+}

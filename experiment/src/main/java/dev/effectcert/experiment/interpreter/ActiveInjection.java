@@ -1,0 +1,177 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
+import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
+import dev.effectcert.experiment.action.Action;
+import dev.effectcert.experiment.action.ActionContext;
+import dev.effectcert.experiment.action.Actions;
+import dev.effectcert.experiment.interpreter.state.Gate;
+import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Release;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of one injection from its point on: the action is applied, stays in effect until its release, is healed, and
+ * then the engine gets time to react. It also decides which executions wait at their gates meanwhile. Not thread-safe.
+ */
+final class ActiveInjection {
+    private enum State {
+        APPLYING,
+        IN_EFFECT,
+        HEALING,
+        OBSERVING,
+        FINISHED
+    }
+
+    private final int index;
+    private final Injection injection;
+    private final ActionContext context;
+    private final Action action;
+    private final int stepAtPoint;
+    private final Stopwatch sincePoint;
+    private final Stopwatch stateAge;
+    private final List<Gate> ownerGates;
+    private @Nullable Gate awaitedGate;
+    private Runnable triggerRelease = () -> {};
+    private State state = State.APPLYING;
+
+    ActiveInjection(int index, Injection injection, ActionContext context) {
+        this.index = index;
+        this.injection = injection;
+        this.context = context;
+        stepAtPoint = context.workflow().getCurrentStep();
+        ownerGates = new ArrayList<>(context.workflow().listHeldGates());
+        sincePoint = context.startStopwatch();
+        stateAge = context.startStopwatch();
+        recordEvent(new PointReached(index, context.getHost()));
+        action = Actions.applyAction(injection.action(), context);
+    }
+
+    Action getAction() {
+        return action;
+    }
+
+    /** Sets what lets the host past the point, once the action is confirmed. */
+    void setTriggerRelease(Runnable triggerRelease) {
+        this.triggerRelease = triggerRelease;
+    }
+
+    boolean isApplying() {
+        return state == State.APPLYING;
+    }
+
+    boolean isHealed() {
+        return state == State.OBSERVING || isFinished();
+    }
+
+    boolean isFinished() {
+        return state == State.FINISHED;
+    }
+
+    boolean affectsHost(int host) {
+        return !isHealed() && host == context.getHost();
+    }
+
+    void observeGate(Gate gate) {
+        if (awaitedGate != null || (state != State.APPLYING && state != State.IN_EFFECT)) {
+            return;
+        }
+        if (injection.release() == Release.SUCCESSOR_AT_GATE) {
+            if (isSuccessor(gate)) {
+                awaitedGate = gate;
+            } else {
+                ownerGates.add(gate);
+            }
+        } else if (injection.release() == Release.NEXT_STEP_AT_GATE && gate.step() > stepAtPoint) {
+            awaitedGate = gate;
+        }
+    }
+
+    /** The host at the point can itself go on to the gate, if the action does not stop it. It then does so promptly. */
+    private boolean isSuccessor(Gate gate) {
+        return gate.isRepeat()
+                || !gate.sender().equals(context.trigger().sender())
+                || sincePoint.hasReached(context.times().getReactionTime());
+    }
+
+    /**
+     * An owner that was to be displaced resumes at the release, while its successor still waits. Any other owner stays
+     * in its step through the observation, which shows whether the fault costs a live owner its lease.
+     */
+    boolean holdsGate(Gate gate) {
+        boolean holdsOwners = !injection.release().awaitsEvent() || isApplying() || state == State.IN_EFFECT;
+        return !isFinished() && (gate.equals(awaitedGate) || (holdsOwners && ownerGates.contains(gate)));
+    }
+
+    void advanceInjection() {
+        if (state == State.APPLYING) {
+            confirmAction();
+        }
+        if (state == State.IN_EFFECT) {
+            releaseIfDue();
+        }
+        if (state == State.HEALING && action.healAction()) {
+            enterState(State.OBSERVING);
+        }
+        if (state == State.OBSERVING && stateAge.hasReached(getObservationTime())) {
+            enterState(State.FINISHED);
+        }
+    }
+
+    private void confirmAction() {
+        Action.Status status = action.confirmAction();
+        if (status == Action.Status.PENDING) {
+            return;
+        }
+        if (status == Action.Status.APPLIED) {
+            recordEvent(new ActionApplied(index));
+        } else if (status == Action.Status.INAPPLICABLE) {
+            recordEvent(new ActionInapplicable(
+                    index,
+                    "the engine gave no occasion to " + injection.action().describeAction()));
+        }
+        triggerRelease.run();
+        enterState(status == Action.Status.APPLIED ? State.IN_EFFECT : State.HEALING);
+    }
+
+    private void releaseIfDue() {
+        HoldTimes times = context.times();
+        boolean isDue = action.isReadyToHeal()
+                && switch (injection.release()) {
+                    case AT_ONCE -> true;
+                    case PAST_TIMEOUTS -> stateAge.hasReached(times.getExpiryTime());
+                    // The fault began between the point and its confirmation, so both durations must be unambiguous.
+                    case SUCCESSOR_AT_GATE, NEXT_STEP_AT_GATE, COMPLETION ->
+                        (awaitedGate != null || context.workflow().isCompleted())
+                                && times.isUnambiguous(sincePoint.getElapsedTime())
+                                && times.isUnambiguous(stateAge.getElapsedTime());
+                };
+        if (isDue || stateAge.hasReached(times.getHoldTimeout())) {
+            recordEvent(new ActionReleased(index, !isDue));
+            enterState(State.HEALING);
+        }
+    }
+
+    private Duration getObservationTime() {
+        boolean hasLiveOwner =
+                !injection.release().awaitsEvent() || context.background().isHoldingGates();
+        return hasLiveOwner ? context.times().getExpiryTime() : context.times().getReactionTime();
+    }
+
+    private void enterState(State nextState) {
+        state = nextState;
+        stateAge.restart();
+    }
+
+    private void recordEvent(Event event) {
+        context.cell().getRecorder().recordEvent(event);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
+import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.trace.IdleTraffic;
+import dev.effectcert.experiment.trace.Observation;
+import dev.effectcert.experiment.trace.PointExtractor;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Traces workflows and runs experiments on one cell, in real time. Its methods block, and are called one at a time. */
+public final class CellExplorer {
+    private static final Duration TICK = Duration.ofMillis(10);
+    private static final int TRACED_RUN_COUNT = 3;
+    private static final int MAX_TRACE_ATTEMPTS = 5;
+    private static final Experiment CLEAN_CHECK =
+            new Experiment(new WorkflowShape(1, false, 0, 0, 0), Precondition.NONE, List.of());
+    private static final Experiment DISPATCHED_WORKFLOW = new Experiment(
+            WorkflowShape.TWO_STEPS,
+            Precondition.NONE,
+            List.of(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE)));
+
+    private final Cell cell;
+    private final HoldTimes times;
+    private final IdleTraffic idleTraffic = new IdleTraffic();
+    private boolean hasIdleBaseline;
+
+    /** Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic. */
+    public CellExplorer(Cell cell, Plan plan) {
+        this.cell = cell;
+        times = new HoldTimes(plan);
+        observeMessages(idleTraffic::addStartupMessage);
+    }
+
+    /** Runs {@code base} several times, and records its trace, or else why there is none. */
+    public Optional<Trace> traceExperiment(Experiment base) {
+        List<List<Observation>> runs = new ArrayList<>();
+        for (int attempt = 0; runs.size() < TRACED_RUN_COUNT; attempt++) {
+            if (attempt - runs.size() > MAX_TRACE_ATTEMPTS - TRACED_RUN_COUNT) {
+                String cause =
+                        "only %d of %d workflows reached their points and completed".formatted(runs.size(), attempt);
+                cell.getRecorder().recordEvent(new TraceFailed(base, cause));
+                return Optional.empty();
+            }
+            Interpreter interpreter = interpretExperiment(base, /* isTraced= */ true);
+            if (interpreter.hasSucceeded()) {
+                runs.add(interpreter.listObservations());
+            }
+        }
+        List<Observation> dispatchedRun = base.equals(DISPATCHED_WORKFLOW.withInjections(List.of()))
+                ? interpretExperiment(DISPATCHED_WORKFLOW, /* isTraced= */ true).listObservations()
+                : List.of();
+        Trace trace = new PointExtractor(idleTraffic).extractTrace(base, runs, dispatchedRun);
+        cell.getRecorder().recordEvent(new WorkflowTraced(trace));
+        return Optional.of(trace);
+    }
+
+    /** Returns with every action healed. Whether {@code experiment} landed is derived from the cell's records. */
+    public void runExperiment(Experiment experiment) {
+        var _ = interpretExperiment(experiment, /* isTraced= */ false);
+    }
+
+    /** Returns whether a fault-free workflow completes. */
+    public boolean checkClean() {
+        return interpretExperiment(CLEAN_CHECK, /* isTraced= */ false).hasSucceeded();
+    }
+
+    private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
+        if (!hasIdleBaseline) {
+            observeMessages(idleTraffic::addIdleMessage);
+            Waits.sleepFor(isTraced ? times.getExpiryTime() : times.getHeartbeatTime());
+            hasIdleBaseline = true;
+        }
+        boolean hasFaults = !experiment.injections().isEmpty();
+        if (hasFaults) {
+            cell.getRecorder().recordEvent(new ExperimentStarted(experiment));
+        }
+        Interpreter interpreter = new Interpreter(cell, times, idleTraffic, experiment, isTraced);
+        cell.setListener(interpreter);
+        cell.getInterception().setInterceptor(interpreter);
+        while (!interpreter.advanceExperiment()) {
+            Waits.sleepFor(TICK);
+        }
+        if (hasFaults) {
+            cell.getRecorder().recordEvent(new ExperimentEnded());
+        }
+        return interpreter;
+    }
+
+    private void observeMessages(Consumer<Message> observer) {
+        cell.getInterception().setInterceptor(message -> {
+            observer.accept(message);
+            return Decision.PASS;
+        });
+    }
+}

@@ -1,0 +1,279 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.action.Action;
+import dev.effectcert.experiment.action.ActionContext;
+import dev.effectcert.experiment.action.Trigger;
+import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.cell.CellListener;
+import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
+import dev.effectcert.experiment.interpreter.state.Gate;
+import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.interpreter.state.MessageHolds;
+import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
+import dev.effectcert.experiment.trace.IdleTraffic;
+import dev.effectcert.experiment.trace.Observation;
+import dev.effectcert.experiment.trace.PointMatcher;
+import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.MessageInterceptor;
+import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Runs one experiment on a cell. It never blocks and reads time only from the cell's recorder: the cell's events and
+ * calls of {@link #advanceExperiment} drive it, under its lock.
+ */
+final class Interpreter implements CellListener, MessageInterceptor {
+    private final Cell cell;
+    private final Experiment experiment;
+    private final HoldTimes times;
+    private final boolean isTraced;
+    private final MessageHolds holds;
+    private final TestedWorkflow workflow;
+    private final BackgroundWorkflows background;
+    private final Setup setup;
+    private final PointMatcher matcher;
+    private final Stopwatch sinceProgress;
+    private final Stopwatch sinceEffect;
+    private final List<ActiveInjection> injections = new ArrayList<>();
+    private final List<Observation> observations = new ArrayList<>();
+    /** By step, the age of its first gate entry since the last point. */
+    private final Map<Integer, Stopwatch> entryAges = new HashMap<>();
+
+    private boolean hasStarted;
+    private boolean hasEnded;
+    private int lastExecutor = TestedWorkflow.FIRST_HOST;
+
+    /** If {@code isTraced}, it keeps its observations, and holds each gate after the last fault past a heartbeat. */
+    Interpreter(Cell cell, HoldTimes times, IdleTraffic idleTraffic, Experiment experiment, boolean isTraced) {
+        this.cell = cell;
+        this.times = times;
+        this.experiment = experiment;
+        this.isTraced = isTraced;
+        boolean awaitsDispatch = experiment.injections().stream()
+                .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
+        holds = new MessageHolds(cell, idleTraffic);
+        workflow = new TestedWorkflow(cell, experiment.workflow(), awaitsDispatch);
+        background = new BackgroundWorkflows(cell);
+        setup = new Setup(experiment, times, background, cell.getHostCount());
+        matcher = new PointMatcher(workflow.getDeclaration().id());
+        sinceProgress = new Stopwatch(cell.getRecorder());
+        sinceEffect = new Stopwatch(cell.getRecorder());
+    }
+
+    /** Does whatever is due, and returns whether the experiment has ended. It then holds nothing. */
+    synchronized boolean advanceExperiment() {
+        if (hasEnded) {
+            return true;
+        }
+        background.retrySubmissions();
+        if (!hasStarted) {
+            if (!setup.advanceBackground()) {
+                return false;
+            }
+            hasStarted = true;
+            passPoint(Point.SUBMISSION, new Trigger(cell.getSender(lastExecutor)));
+        }
+        setup.pollSettledGate().ifPresent(this::passGate);
+        injections.forEach(ActiveInjection::advanceInjection);
+        if (isAwaited(Point.PREVIOUS_FAULT)) {
+            startInjection(new Trigger(cell.getSender(lastExecutor)));
+        }
+        boolean isCompleted = workflow.isCompleted();
+        if (isCompleted && injections.stream().allMatch(ActiveInjection::isHealed)) {
+            passPoint(Point.COMPLETION, new Trigger(cell.getSender(lastExecutor)));
+        }
+        advanceClient();
+        workflow.openGates(gate -> !holdsGate(gate));
+        endIfDone(isCompleted);
+        return hasEnded;
+    }
+
+    /** Returns whether the workflow completed, and every point was reached. */
+    synchronized boolean hasSucceeded() {
+        return workflow.isCompleted() && findNextPoint().isEmpty();
+    }
+
+    synchronized List<Observation> listObservations() {
+        return List.copyOf(observations);
+    }
+
+    @Override
+    public synchronized Decision interceptMessage(Message message) {
+        if (!hasStarted || hasEnded) {
+            return Decision.PASS;
+        }
+        Optional<ActiveInjection> started = passPoints(
+                matcher.matchMessage(message, workflow.getEffectCount()),
+                new Trigger(cell.getSender(message.host()), message, null));
+        Decision decision = offerToActions(action ->
+                        Optional.of(action.interceptMessage(message)).filter(result -> result != Decision.PASS))
+                .orElse(Decision.PASS);
+        if (decision == Decision.PASS && started.isPresent()) {
+            started.get().setTriggerRelease(() -> {
+                var _ = holds.releaseMessages(List.of(message));
+            });
+            return holds.holdMessage(message);
+        }
+        return decision;
+    }
+
+    @Override
+    public synchronized void onGateEntry(Sender sender, int step, String executionId, PendingResponse response) {
+        if (!isTestedStep(step)) {
+            background.enterGate(sender.host(), step, response);
+            return;
+        }
+        Gate gate = workflow.holdGate(step - workflow.getDeclaration().firstStep(), sender, response);
+        entryAges.putIfAbsent(gate.step(), gate.age());
+        setup.observeGate(gate);
+        injections.forEach(injection -> injection.observeGate(gate));
+        passGate(gate);
+        workflow.openGates(heldGate -> !holdsGate(heldGate));
+    }
+
+    @Override
+    public synchronized Optional<Refusal> chooseRefusal(Attempt attempt) {
+        if (!isTestedStep(attempt.step())) {
+            return Optional.empty();
+        }
+        Optional<ActiveInjection> started = passAttempt(Point.Kind.ATTEMPT, attempt);
+        Optional<Refusal> refusal = offerToActions(action -> action.chooseRefusal(attempt));
+        // A refusal cannot be held, so the next point must be awaited before the host sees it.
+        started.ifPresent(ActiveInjection::advanceInjection);
+        return refusal;
+    }
+
+    @Override
+    public synchronized void onAttemptStored(Attempt attempt, PendingResponse ack) {
+        if (!isTestedStep(attempt.step())) {
+            ack.sendResponse();
+            return;
+        }
+        if (workflow.addEffect(attempt.step() - workflow.getDeclaration().firstStep())) {
+            sinceEffect.restart();
+            sinceProgress.restart();
+        }
+        Optional<ActiveInjection> started = passAttempt(Point.Kind.EFFECT, attempt);
+        if (offerToActions(action -> Optional.of(action).filter(_ -> action.takeAck(attempt, ack)))
+                .isEmpty()) {
+            started.ifPresentOrElse(injection -> injection.setTriggerRelease(ack::sendResponse), ack::sendResponse);
+        }
+    }
+
+    private boolean isTestedStep(int step) {
+        return !hasEnded && workflow.getDeclaration().containsStep(step);
+    }
+
+    /** Asks the actions that are not yet healed, latest first, until one answers. */
+    private <T> Optional<T> offerToActions(Function<Action, Optional<T>> offer) {
+        for (ActiveInjection injection : injections.reversed()) {
+            Optional<T> answer = injection.isHealed() ? Optional.empty() : offer.apply(injection.getAction());
+            if (answer.isPresent()) {
+                return answer;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void passGate(Gate gate) {
+        lastExecutor = gate.sender().host();
+        passPoint(Point.atStep(Point.Kind.GATE, gate.step()), new Trigger(gate.sender()));
+    }
+
+    private Optional<ActiveInjection> passAttempt(Point.Kind kind, Attempt attempt) {
+        lastExecutor = attempt.sender().host();
+        Point point =
+                Point.atStep(kind, attempt.step() - workflow.getDeclaration().firstStep());
+        return passPoints(List.of(point), new Trigger(attempt.sender(), null, attempt));
+    }
+
+    private void passPoint(Point point, Trigger trigger) {
+        var _ = passPoints(List.of(point), trigger);
+    }
+
+    /** Notes an event that matches {@code points}, and starts the next injection if it awaits one of them. */
+    private Optional<ActiveInjection> passPoints(List<Point> points, Trigger trigger) {
+        if (isTraced && (trigger.message() == null || !workflow.hasPolledStatus())) {
+            int faultCount = injections.size() - (isApplying() ? 1 : 0);
+            observations.add(new Observation(points, trigger.message(), faultCount, workflow.isAccepted()));
+        }
+        return points.stream().anyMatch(this::isAwaited) ? Optional.of(startInjection(trigger)) : Optional.empty();
+    }
+
+    private ActiveInjection startInjection(Trigger trigger) {
+        int index = injections.size();
+        ActionContext context = new ActionContext(cell, times, holds, workflow, background, trigger);
+        injections.add(new ActiveInjection(index, experiment.injections().get(index), context));
+        entryAges.clear();
+        return injections.getLast();
+    }
+
+    private Optional<Point> findNextPoint() {
+        return experiment.injections().stream()
+                .skip(injections.size())
+                .findFirst()
+                .map(Injection::point);
+    }
+
+    private boolean isAwaited(Point point) {
+        return setup.isComplete() && !isApplying() && findNextPoint().equals(Optional.of(point));
+    }
+
+    private boolean isApplying() {
+        return !injections.isEmpty() && injections.getLast().isApplying();
+    }
+
+    private boolean holdsGate(Gate gate) {
+        // The awaited message may be a heartbeat, which only a running step causes.
+        boolean awaitsHeartbeat = findNextPoint()
+                .map(point -> point.kind().isMessage() && point.step() == workflow.getEffectCount())
+                .orElse(isTraced);
+        Stopwatch entryAge = entryAges.get(gate.step());
+        return (awaitsHeartbeat && entryAge != null && !entryAge.hasReached(times.getHeartbeatTime()))
+                || setup.holdsGate(gate)
+                || injections.stream().anyMatch(injection -> injection.holdsGate(gate));
+    }
+
+    /** A status request can share a statement with a claim, so none is sent while the engine's own messages matter. */
+    private void advanceClient() {
+        if (!isApplying()) {
+            workflow.advanceSubmission();
+        }
+        boolean awaitsMessage =
+                findNextPoint().map(point -> point.kind().isMessage()).orElse(isTraced);
+        boolean isStatusDue = workflow.hasLastEffect()
+                ? !awaitsMessage
+                        || sinceEffect.hasReached(times.getReactionTime().multipliedBy(2))
+                // An at-most-once engine may have abandoned the last step.
+                : sinceEffect.hasReached(times.getHoldTimeout());
+        if (isStatusDue) {
+            workflow.pollStatus(host -> injections.stream().anyMatch(injection -> injection.affectsHost(host)));
+        }
+    }
+
+    private void endIfDone(boolean isCompleted) {
+        if (!injections.stream().allMatch(ActiveInjection::isFinished)
+                || !workflow.listHeldGates().isEmpty()) {
+            sinceProgress.restart();
+        } else if (isCompleted || sinceProgress.hasReached(times.getHoldTimeout())) {
+            // If the other workflows occupy every worker, the tested one gets another chance without them.
+            hasEnded = isCompleted || !background.isHoldingGates();
+            background.openGates();
+            sinceProgress.restart();
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
+import dev.effectcert.experiment.interpreter.state.Gate;
+import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Precondition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Establishes the {@link Precondition} of an experiment. Not thread-safe. */
+final class Setup {
+    /** An engine may give every workflow to one host. */
+    private static final int MAX_WORKFLOWS_PER_HOST = 4;
+
+    private final Experiment experiment;
+    private final HoldTimes times;
+    private final BackgroundWorkflows background;
+    private final int hostCount;
+    private final List<Gate> settlingGates = new ArrayList<>();
+    private boolean isComplete;
+
+    Setup(Experiment experiment, HoldTimes times, BackgroundWorkflows background, int hostCount) {
+        this.experiment = experiment;
+        this.times = times;
+        this.background = background;
+        this.hostCount = hostCount;
+        isComplete = experiment.precondition() != Precondition.SETTLED_STEP
+                || experiment.injections().isEmpty();
+    }
+
+    /** Returns whether the first point can be reached. */
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    /** Starts the other workflows one by one, and returns whether the tested one may be submitted. */
+    boolean advanceBackground() {
+        if (experiment.precondition() != Precondition.SECOND_WORKFLOW) {
+            return true;
+        }
+        if (background.hasQueuedSteps()) {
+            return background.isSaturated(times.getExpiryTime());
+        }
+        int[] freeHosts = IntStream.range(0, hostCount)
+                .filter(host -> !background.occupiesHost(host))
+                .toArray();
+        if (freeHosts.length == 0 || background.getWorkflowCount() >= MAX_WORKFLOWS_PER_HOST * hostCount) {
+            return true;
+        }
+        background.submitWorkflow(freeHosts[0]);
+        return false;
+    }
+
+    void observeGate(Gate gate) {
+        if (!isComplete
+                && gate.step() == experiment.injections().getFirst().point().computeLatestGate()) {
+            settlingGates.add(gate);
+        }
+    }
+
+    boolean holdsGate(Gate gate) {
+        return !isComplete && settlingGates.contains(gate);
+    }
+
+    /** Returns, once, the latest execution at the gate whose hold has just settled the earlier steps. */
+    Optional<Gate> pollSettledGate() {
+        if (isComplete
+                || settlingGates.isEmpty()
+                || !settlingGates.getFirst().age().hasReached(times.getExpiryTime())) {
+            return Optional.empty();
+        }
+        isComplete = true;
+        return Optional.of(settlingGates.getLast());
+    }
+}

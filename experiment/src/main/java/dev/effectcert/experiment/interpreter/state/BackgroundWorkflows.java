@@ -1,0 +1,78 @@
+package dev.effectcert.experiment.interpreter.state;
+
+import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.experiment.cell.WorkflowSpec;
+import dev.effectcert.gateway.PendingResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One-step workflows whose first executions wait at their gates, and so occupy workers. Not thread-safe. */
+public final class BackgroundWorkflows {
+    private static final WorkflowSpec SPEC = new WorkflowSpec(1, false, false, List.of(0), 0);
+
+    private final Cell cell;
+    private final List<Submission> submissions = new ArrayList<>();
+    private final Set<Integer> queuedSteps = new HashSet<>();
+    private final Set<Integer> occupiedHosts = new HashSet<>();
+    private final List<PendingResponse> heldGates = new ArrayList<>();
+    private final Stopwatch sinceChange;
+
+    public BackgroundWorkflows(Cell cell) {
+        this.cell = cell;
+        sinceChange = new Stopwatch(cell.getRecorder());
+    }
+
+    public void submitWorkflow(int firstHost) {
+        CellWorkflow workflow = cell.declareWorkflow(SPEC);
+        queuedSteps.add(workflow.firstStep());
+        sinceChange.restart();
+        submissions.add(new Submission(cell, firstHost, host -> cell.submitWorkflow(workflow, host)));
+    }
+
+    public void retrySubmissions() {
+        submissions.forEach(Submission::retryIfFailed);
+    }
+
+    /** Holds the first execution of one of these workflows, and answers any other entry. {@code step} is cell-wide. */
+    public void enterGate(int host, int step, PendingResponse response) {
+        if (queuedSteps.remove(step)) {
+            heldGates.add(response);
+            occupiedHosts.add(host);
+            sinceChange.restart();
+        } else {
+            response.sendResponse();
+        }
+    }
+
+    public int getWorkflowCount() {
+        return submissions.size();
+    }
+
+    public boolean occupiesHost(int host) {
+        return occupiedHosts.contains(host);
+    }
+
+    public boolean isHoldingGates() {
+        return !heldGates.isEmpty();
+    }
+
+    public boolean hasQueuedSteps() {
+        return !queuedSteps.isEmpty();
+    }
+
+    /** Returns whether a step is waiting for a worker, and none has started for {@code duration}. */
+    public boolean isSaturated(Duration duration) {
+        return hasQueuedSteps() && sinceChange.hasReached(duration);
+    }
+
+    /** Opens the held gates, and holds none of those that are still queued. */
+    public void openGates() {
+        queuedSteps.clear();
+        heldGates.forEach(PendingResponse::sendResponse);
+        heldGates.clear();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.effectcert.experiment.interpreter.state;
+
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.ScenarioHold;
+import dev.effectcert.protocol.manifest.Timings;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
+/** The durations of an experiment, which all derive from the engine's declared timings. */
+public record HoldTimes(Plan plan) {
+    /** Returns a hold that stays far below every declared timeout, even if it ends late. */
+    public Duration getBriefHold() {
+        return plan.getSettleTime().dividedBy(2);
+    }
+
+    /** Returns the time that a healthy host gets to react. */
+    public Duration getReactionTime() {
+        return plan.getStallThreshold();
+    }
+
+    /** Returns a time within which a live owner renews its lease, unless a step that long would near {@code stepTimeout}. */
+    public Duration getHeartbeatTime() {
+        Duration time = Objects.requireNonNullElse(
+                        getTimings().takeoverTimeout(), getTimings().ackTimeout())
+                .plus(plan.getSettleTime());
+        Duration stepTimeout = getTimings().stepTimeout();
+        return stepTimeout != null && time.plus(getReactionTime()).compareTo(stepTimeout) > 0
+                ? stepTimeout.dividedBy(4)
+                : time;
+    }
+
+    /** Returns a time in which a lease expires, an ack times out, and a host reacts to that. */
+    public Duration getExpiryTime() {
+        return plan.getOverrunTime().plus(getReactionTime());
+    }
+
+    /** Returns the timeout of every wait for the engine while an action is in effect. */
+    public Duration getHoldTimeout() {
+        return Collections.max(List.of(getTimings().recoveryDeadline(), getExpiryTime()));
+    }
+
+    /** Returns whether a hold of {@code elapsed} either outlasts each declared timeout or stays far below it. */
+    public boolean isUnambiguous(Duration elapsed) {
+        return ScenarioHold.extendPastTimeouts(plan, elapsed).equals(elapsed);
+    }
+
+    public Timings getTimings() {
+        return plan.getManifest().timings();
+    }
+}

@@ -1,0 +1,58 @@
+package dev.effectcert.experiment.interpreter.state;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.trace.IdleTraffic;
+import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import dev.effectcert.proxy.message.ReleasedMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Holds and releases messages, and records every hold, however short. Thread-safe. */
+public final class MessageHolds {
+    private final Cell cell;
+    private final IdleTraffic idleTraffic;
+    /** By message id. The host may have restarted by the time of the release. */
+    private final Map<Long, Sender> senders = new ConcurrentHashMap<>();
+
+    public MessageHolds(Cell cell, IdleTraffic idleTraffic) {
+        this.cell = cell;
+        this.idleTraffic = idleTraffic;
+    }
+
+    public boolean isIdleTraffic(Message message) {
+        return idleTraffic.isIdleShape(message.shape());
+    }
+
+    /** Returns the decision that the interceptor must give for {@code message}. */
+    public Decision holdMessage(Message message) {
+        senders.put(message.id(), cell.getSender(message.host()));
+        return Decision.HOLD;
+    }
+
+    /** Releases {@code messages} together, and completes once their holds are recorded. */
+    public CompletableFuture<?> releaseMessages(List<Message> messages) {
+        return cell.getInterception()
+                .releaseMessages(messages)
+                .thenAccept(releases -> releases.forEach(this::recordHold));
+    }
+
+    private void recordHold(ReleasedMessage release) {
+        Message message = release.message();
+        Recorder recorder = cell.getRecorder();
+        recorder.recordEvent(new MessageHeld(
+                Objects.requireNonNull(senders.remove(message.id())),
+                message.shape(),
+                message.kind() == Message.Kind.REQUEST,
+                isIdleTraffic(message),
+                release.blockedMessageCount(),
+                !release.isConnectionOpen(),
+                recorder.getTimeNs() - message.arrivalTimeNs()));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.effectcert.experiment.interpreter.state;
+
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.experiment.cell.WorkflowSpec;
+import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.protocol.WorkflowStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The client and the progress of the workflow under test. Steps are indexes within it. Not thread-safe. */
+public final class TestedWorkflow {
+    public static final int FIRST_HOST = 0;
+    private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
+
+    private final Cell cell;
+    private final WorkflowShape shape;
+    private final boolean awaitsDispatch;
+    private final CellWorkflow declaration;
+    private final BitSet enteredSteps = new BitSet();
+    private final BitSet stepsWithEffect = new BitSet();
+    private final List<Gate> heldGates = new ArrayList<>();
+    private final Stopwatch statusAge;
+    private @Nullable Submission submission;
+    private @Nullable Submission dispatch;
+    private CompletableFuture<Optional<WorkflowStatus>> status = CompletableFuture.completedFuture(Optional.empty());
+    private int statusHost;
+    private boolean hasPolledStatus;
+
+    public TestedWorkflow(Cell cell, WorkflowShape shape, boolean awaitsDispatch) {
+        this.cell = cell;
+        this.shape = shape;
+        this.awaitsDispatch = awaitsDispatch;
+        declaration = cell.declareWorkflow(new WorkflowSpec(
+                shape.stepCount(), shape.branched(), awaitsDispatch, shape.listTestedSteps(), shape.minIdLength()));
+        statusAge = new Stopwatch(cell.getRecorder());
+    }
+
+    public CellWorkflow getDeclaration() {
+        return declaration;
+    }
+
+    /** Sends the start request, or repeats one that failed. Then does the same for a dispatch, if one is awaited. */
+    public void advanceSubmission() {
+        if (submission == null) {
+            submission = new Submission(cell, FIRST_HOST, host -> cell.submitWorkflow(declaration, host));
+        }
+        submission.retryIfFailed();
+        if (dispatch != null) {
+            dispatch.retryIfFailed();
+        } else if (awaitsDispatch && isAccepted()) {
+            dispatch = new Submission(cell, FIRST_HOST, host -> cell.dispatchWorkflow(declaration, host));
+        }
+    }
+
+    public boolean isAccepted() {
+        return submission != null && submission.isAccepted();
+    }
+
+    /** Asks the next host for the status, if that is due and the host is not excluded. */
+    public void pollStatus(IntPredicate isExcluded) {
+        if (status.isDone() && !isCompleted() && statusAge.hasReached(STATUS_INTERVAL)) {
+            statusHost = (statusHost + 1) % cell.getHostCount();
+            if (cell.isHostAvailable(statusHost) && !isExcluded.test(statusHost)) {
+                statusAge.restart();
+                hasPolledStatus = true;
+                status = cell.queryStatus(declaration, statusHost);
+            }
+        }
+    }
+
+    public boolean hasPolledStatus() {
+        return hasPolledStatus;
+    }
+
+    public boolean isCompleted() {
+        return status.getNow(Optional.empty()).filter(WorkflowStatus::completed).isPresent();
+    }
+
+    public Gate holdGate(int step, Sender sender, PendingResponse response) {
+        heldGates.add(new Gate(step, sender, enteredSteps.get(step), new Stopwatch(cell.getRecorder()), response));
+        enteredSteps.set(step);
+        return heldGates.getLast();
+    }
+
+    public List<Gate> listHeldGates() {
+        return List.copyOf(heldGates);
+    }
+
+    public void openGates(Predicate<Gate> isDue) {
+        List<Gate> dueGates = heldGates.stream().filter(isDue).toList();
+        heldGates.removeAll(dueGates);
+        dueGates.forEach(gate -> gate.response().sendResponse());
+    }
+
+    /** Returns the highest step that has entered its gate, or else the first that will. */
+    public int getCurrentStep() {
+        return Math.max(enteredSteps.length() - 1, shape.firstTestedStep());
+    }
+
+    /** Returns whether this is the first effect of {@code step}. */
+    public boolean addEffect(int step) {
+        boolean isFirst = !stepsWithEffect.get(step);
+        stepsWithEffect.set(step);
+        return isFirst;
+    }
+
+    public int getEffectCount() {
+        return stepsWithEffect.cardinality();
+    }
+
+    public boolean hasLastEffect() {
+        return stepsWithEffect.get(shape.stepCount() - 1);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.effectcert.experiment.trace;
+
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.proxy.message.Message;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Turns the observations of several runs of one experiment into a trace. */
+public final class PointExtractor {
+    private static final Comparator<Point> ORDER_WITHOUT_FILTER =
+            Comparator.comparingInt(Point::step).thenComparing(Point::shape).thenComparing(Point::kind);
+
+    private final IdleTraffic idleTraffic;
+
+    public PointExtractor(IdleTraffic idleTraffic) {
+        this.idleTraffic = idleTraffic;
+    }
+
+    /**
+     * Keeps the points that all {@code runs} have, each with the strictest filter that they all passed.
+     *
+     * @param dispatchedRun a run whose first step was dispatched; empty if there was none
+     */
+    public Trace extractTrace(Experiment base, List<List<Observation>> runs, List<Observation> dispatchedRun) {
+        Set<Point> commonPoints = new HashSet<>(collectPoints(base, runs.getFirst()));
+        runs.forEach(run -> commonPoints.retainAll(collectPoints(base, run)));
+        Set<Point> points = new TreeSet<>(ORDER_WITHOUT_FILTER);
+        commonPoints.stream().sorted(Comparator.comparing(Point::filter)).forEachOrdered(points::add);
+        boolean isVisible = runs.stream().flatMap(List::stream).anyMatch(Observation::namesWorkflow);
+        return new Trace(base, List.copyOf(points), isVisible, hasUntracedClaimRequest(dispatchedRun, runs));
+    }
+
+    private Set<Point> collectPoints(Experiment base, List<Observation> run) {
+        return selectWorkflowEvents(run)
+                .filter(observation ->
+                        observation.faultCount() == base.injections().size())
+                .flatMap(observation -> observation.points().stream())
+                .filter(point -> isInTestedRange(base, point))
+                .collect(Collectors.toSet());
+    }
+
+    /** A fault reveals the points up to the next new effect. Later ones are those of a fault-free run. */
+    private static boolean isInTestedRange(Experiment base, Point point) {
+        if (base.injections().isEmpty()) {
+            return point.step() >= base.workflow().firstTestedStep();
+        }
+        Point fault = base.injections().getLast().point();
+        boolean countsFaultedStep = point.kind().isMessage() && fault.kind() == Point.Kind.EFFECT;
+        return !point.equals(Point.COMPLETION) && point.step() == fault.step() + (countsFaultedStep ? 1 : 0);
+    }
+
+    /** A transaction concerns the workflow if one of its messages names it, or differs from idle traffic. */
+    private Stream<Observation> selectWorkflowEvents(List<Observation> run) {
+        Set<Long> transactions = new HashSet<>();
+        for (Observation observation : run) {
+            Message message = observation.message();
+            if (message != null && (observation.namesWorkflow() || !idleTraffic.containsMessage(message))) {
+                transactions.add(message.transactionId());
+            }
+        }
+        return run.stream()
+                .filter(observation -> observation.message() == null
+                        || transactions.contains(observation.message().transactionId()));
+    }
+
+    private boolean hasUntracedClaimRequest(List<Observation> dispatchedRun, List<List<Observation>> runs) {
+        Set<String> tracedShapes = runs.stream()
+                .flatMap(List::stream)
+                .map(observation -> observation.points().getFirst().shape())
+                .collect(Collectors.toSet());
+        return selectWorkflowEvents(dispatchedRun)
+                .takeWhile(observation -> observation.points().getFirst().kind() != Point.Kind.GATE)
+                .filter(observation -> observation.isAccepted() && observation.namesWorkflow())
+                .anyMatch(observation ->
+                        !tracedShapes.contains(observation.points().getFirst().shape()));
+    }
+}

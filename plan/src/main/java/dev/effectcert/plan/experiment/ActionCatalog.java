@@ -1,0 +1,73 @@
+package dev.effectcert.plan.experiment;
+
+import static dev.effectcert.plan.experiment.Release.AT_ONCE;
+import static dev.effectcert.plan.experiment.Release.COMPLETION;
+import static dev.effectcert.plan.experiment.Release.NEXT_STEP_AT_GATE;
+import static dev.effectcert.plan.experiment.Release.PAST_TIMEOUTS;
+import static dev.effectcert.plan.experiment.Release.SUCCESSOR_AT_GATE;
+
+import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Says which actions apply at a point, and with which releases. */
+final class ActionCatalog {
+    private final boolean hasServices;
+    private final boolean hasTakeover;
+    private final boolean hasLease;
+
+    ActionCatalog(Manifest manifest) {
+        hasServices = !manifest.services().isEmpty();
+        hasTakeover = manifest.timings().takeoverTimeout() != null;
+        hasLease = hasTakeover && !manifest.hasConnectionOwnership();
+    }
+
+    List<Injection> listInjections(WorkflowShape workflow, List<Point> points) {
+        return points.stream()
+                .flatMap(point -> Stream.of(ActionKind.values())
+                        .filter(action -> isApplicable(action, point.kind()))
+                        .flatMap(action -> listReleases(action, point).stream()
+                                .map(release -> new Injection(point, action, release))))
+                .filter(injection ->
+                        injection.release() != NEXT_STEP_AT_GATE || hasNextGate(workflow, injection.point()))
+                .toList();
+    }
+
+    private boolean isApplicable(ActionKind action, Kind kind) {
+        boolean isInFlight = kind.isMessage() || kind == Kind.GATE || kind == Kind.EFFECT;
+        return switch (action) {
+            case DELAY_MESSAGE, DROP_MESSAGE -> kind.isMessage();
+            case RACE_POLLS, OCCUPY_WORKERS -> kind == Kind.SUBMISSION;
+            case STOP_HOST, PAUSE_HOST, PARTITION_HOST, RESET_CONNECTIONS -> isInFlight;
+            case CRASH_HOST -> isInFlight || kind == Kind.COMPLETION;
+            case CRASH_SERVICES -> hasServices && (isInFlight || kind == Kind.COMPLETION);
+            case SUBMIT_AGAIN -> isInFlight || kind == Kind.SUBMISSION || kind == Kind.COMPLETION;
+            case DISPATCH_TO_RIVALS -> kind == Kind.GATE || kind == Kind.EFFECT || kind == Kind.COMPLETION;
+            case RESTART_OTHER_HOST, HOLD_STEP -> kind == Kind.GATE;
+            case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
+                kind == Kind.ATTEMPT;
+            case WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> kind == Kind.EFFECT;
+        };
+    }
+
+    private List<Release> listReleases(ActionKind action, Point point) {
+        return switch (action) {
+            case DELAY_MESSAGE, PAUSE_HOST ->
+                hasLease ? List.of(SUCCESSOR_AT_GATE, NEXT_STEP_AT_GATE, COMPLETION) : List.of(PAST_TIMEOUTS);
+            case PARTITION_HOST -> List.of(hasLease ? SUCCESSOR_AT_GATE : PAST_TIMEOUTS);
+            case CRASH_HOST ->
+                hasTakeover && point.kind() != Kind.COMPLETION ? List.of(AT_ONCE, SUCCESSOR_AT_GATE) : List.of(AT_ONCE);
+            case STOP_HOST -> List.of(SUCCESSOR_AT_GATE);
+            case HOLD_STEP -> List.of(COMPLETION);
+            case RACE_POLLS, CRASH_SERVICES -> List.of(AT_ONCE, PAST_TIMEOUTS);
+            case WITHHOLD_ACK, OCCUPY_WORKERS -> List.of(PAST_TIMEOUTS);
+            default -> List.of(AT_ONCE);
+        };
+    }
+
+    /** The messages that complete a step follow its effect, and so already count towards the next step. */
+    private static boolean hasNextGate(WorkflowShape workflow, Point point) {
+        return point.step() < workflow.lastTestedStep() + (point.kind().isMessage() ? 1 : 0);
+    }
+}

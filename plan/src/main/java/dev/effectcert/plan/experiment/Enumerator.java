@@ -1,0 +1,128 @@
+package dev.effectcert.plan.experiment;
+
+import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Derives experiments from traces. Every method is a pure function, and each trace is enumerated on its own. */
+public final class Enumerator {
+    private static final WorkflowShape TWO_STEPS = WorkflowShape.TWO_STEPS;
+    private static final WorkflowShape THREE_STEPS = new WorkflowShape(3, false, 1, 2, 64);
+    private static final WorkflowShape BRANCHES = new WorkflowShape(4, true, 1, 3, 0);
+    private static final WorkflowShape THOUSAND_STEPS = new WorkflowShape(1000, false, 997, 998, 0);
+    private static final Point FIRST_GATE = Point.atStep(Kind.GATE, 0);
+    private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);
+
+    private Enumerator() {}
+
+    /** Lists the experiments to trace: fault-free workflows and, for pairs, the faults that start a recovery. */
+    public static List<Experiment> listBases(Manifest manifest, int pairsPerFault) {
+        List<Experiment> bases = new ArrayList<>(List.of(createExperiment(TWO_STEPS), createExperiment(THREE_STEPS)));
+        if (pairsPerFault > 0) {
+            bases.add(createExperiment(TWO_STEPS, createCrash(manifest, FIRST_GATE)));
+            bases.add(createExperiment(TWO_STEPS, createCrash(manifest, FIRST_EFFECT)));
+            bases.add(createExperiment(
+                    TWO_STEPS,
+                    new Injection(Point.atStep(Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE)));
+        }
+        return bases;
+    }
+
+    /** Lists the experiments that a pass needs. */
+    public static List<Experiment> listRequired(Manifest manifest, Trace trace) {
+        List<Experiment> experiments = new ArrayList<>();
+        if (trace.base().equals(createExperiment(TWO_STEPS))) {
+            experiments.addAll(listUntracedExperiments(manifest));
+        }
+        listSingles(manifest, trace).stream()
+                .filter(experiment -> isRequired(experiment, trace))
+                .forEach(experiments::add);
+        return experiments;
+    }
+
+    /** Lists the experiments whose points a correct engine need not reach: the other single faults, and pairs. */
+    public static List<Experiment> listOptional(Manifest manifest, Trace trace, long seed, int pairsPerFault) {
+        return Stream.concat(
+                        new PairSampler(new ActionCatalog(manifest), seed, pairsPerFault).samplePairs(trace).stream(),
+                        listSingles(manifest, trace).stream().filter(experiment -> !isRequired(experiment, trace)))
+                .toList();
+    }
+
+    /** Other workflows can change an engine's statements, and the shapes of hidden traffic need not recur. */
+    private static boolean isRequired(Experiment single, Trace trace) {
+        return !single.injections().getFirst().point().kind().isMessage()
+                || (trace.workflowVisible() && single.precondition() != Precondition.SECOND_WORKFLOW);
+    }
+
+    private static List<Experiment> listSingles(Manifest manifest, Trace trace) {
+        return trace.base().injections().isEmpty()
+                ? listSingles(manifest, trace.base().workflow(), trace.points())
+                : List.of();
+    }
+
+    private static List<Experiment> listSingles(Manifest manifest, WorkflowShape workflow, List<Point> points) {
+        List<Injection> injections = new ActionCatalog(manifest).listInjections(workflow, points);
+        return Stream.of(Precondition.values())
+                .flatMap(precondition -> injections.stream()
+                        .filter(injection -> admitsPrecondition(workflow, injection.point(), precondition))
+                        .map(injection -> new Experiment(workflow, precondition, List.of(injection))))
+                .toList();
+    }
+
+    private static boolean admitsPrecondition(WorkflowShape workflow, Point point, Precondition precondition) {
+        return switch (precondition) {
+            case NONE -> true;
+            case SETTLED_STEP -> point.computeLatestGate() >= 1;
+            case SECOND_WORKFLOW -> workflow.equals(TWO_STEPS) && point.kind() != Kind.SUBMISSION;
+        };
+    }
+
+    /** These name only points at the gateway, which every engine has. The longest come first. */
+    private static List<Experiment> listUntracedExperiments(Manifest manifest) {
+        List<Experiment> experiments = new ArrayList<>();
+        for (Kind kind : List.of(Kind.GATE, Kind.EFFECT)) {
+            Point point = Point.atStep(kind, THOUSAND_STEPS.firstTestedStep());
+            experiments.add(createExperiment(THOUSAND_STEPS, createCrash(manifest, point)));
+        }
+        if (manifest.timings().takeoverTimeout() != null) {
+            Injection race = new Injection(Point.PREVIOUS_FAULT, ActionKind.RACE_POLLS, Release.PAST_TIMEOUTS);
+            for (Point point : listGatewayPoints(TWO_STEPS, Kind.GATE, Kind.EFFECT)) {
+                experiments.add(createExperiment(TWO_STEPS, createCrash(manifest, point), race));
+            }
+        }
+        experiments.add(createExperiment(
+                TWO_STEPS,
+                new Injection(FIRST_EFFECT, ActionKind.WITHHOLD_ALL_ACKS, Release.AT_ONCE),
+                new Injection(Point.PREVIOUS_FAULT, ActionKind.STOP_HOST, Release.SUCCESSOR_AT_GATE)));
+        if (!manifest.services().isEmpty()) {
+            experiments.add(createExperiment(
+                    TWO_STEPS,
+                    new Injection(Point.COMPLETION, ActionKind.CRASH_SERVICES, Release.AT_ONCE),
+                    new Injection(Point.COMPLETION, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE)));
+        }
+        if (manifest.capabilities().contains(Capability.PARALLEL_BRANCHES)) {
+            experiments.addAll(
+                    listSingles(manifest, BRANCHES, listGatewayPoints(BRANCHES, Kind.GATE, Kind.ATTEMPT, Kind.EFFECT)));
+        }
+        return experiments;
+    }
+
+    private static List<Point> listGatewayPoints(WorkflowShape workflow, Kind... kinds) {
+        return workflow.listTestedSteps().stream()
+                .flatMap(step -> Stream.of(kinds).map(kind -> Point.atStep(kind, step)))
+                .toList();
+    }
+
+    /** The host stays down if another can take over, since a race of restart and takeover would vary the points. */
+    private static Injection createCrash(Manifest manifest, Point point) {
+        boolean hasTakeover = manifest.timings().takeoverTimeout() != null;
+        return new Injection(point, ActionKind.CRASH_HOST, hasTakeover ? Release.COMPLETION : Release.AT_ONCE);
+    }
+
+    private static Experiment createExperiment(WorkflowShape workflow, Injection... injections) {
+        return new Experiment(workflow, Precondition.NONE, List.of(injections));
+    }
+}

@@ -1,0 +1,66 @@
+package dev.effectcert.plan.experiment;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Chooses second faults. Each first fault draws from its own seed, so no sample depends on another. */
+record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
+    /** A traced fault stands for all the single faults that start the same recovery, and gets this many shares. */
+    private static final int TRACED_FAULT_WEIGHT = 50;
+
+    List<Experiment> samplePairs(Trace trace) {
+        Experiment base = trace.base();
+        // A dispatch needs a workflow that awaits one, whose points are not the traced ones.
+        List<Injection> injections = catalog.listInjections(base.workflow(), trace.points()).stream()
+                .filter(injection -> injection.action() != ActionKind.DISPATCH_TO_RIVALS)
+                .toList();
+        if (!base.injections().isEmpty()) {
+            return shuffleInjections(base, injections)
+                    .sorted(Comparator.comparing(second -> !displacesSuccessor(second)))
+                    .limit((long) TRACED_FAULT_WEIGHT * pairsPerFault)
+                    .map(second -> appendInjection(base, second))
+                    .toList();
+        }
+        if (!base.workflow().equals(WorkflowShape.TWO_STEPS)) {
+            return List.of();
+        }
+        return injections.stream()
+                .filter(first -> !first.point().equals(Point.COMPLETION))
+                .flatMap(first -> sampleLaterFaults(base.withInjections(List.of(first)), injections))
+                .toList();
+    }
+
+    private Stream<Experiment> sampleLaterFaults(Experiment single, List<Injection> injections) {
+        int firstStep = single.injections().getFirst().point().step();
+        List<Injection> laterInjections = injections.stream()
+                .filter(second ->
+                        second.point().step() > firstStep || second.point().equals(Point.COMPLETION))
+                .toList();
+        return shuffleInjections(single, laterInjections)
+                .limit(pairsPerFault)
+                .map(second -> appendInjection(single, second));
+    }
+
+    /** These put two recoveries of one step side by side or in a row, so they run under every seed. */
+    private static boolean displacesSuccessor(Injection injection) {
+        ActionKind action = injection.point().kind().isMessage() ? ActionKind.DELAY_MESSAGE : ActionKind.CRASH_HOST;
+        return injection.action() == action
+                && injection.release() != Release.NEXT_STEP_AT_GATE
+                && injection.release() != Release.COMPLETION;
+    }
+
+    private Stream<Injection> shuffleInjections(Experiment single, List<Injection> injections) {
+        List<Injection> shuffled = new ArrayList<>(injections);
+        Collections.shuffle(shuffled, new SplittableRandom(seed ^ HexFormat.fromHexDigitsToLong(single.computeId())));
+        return shuffled.stream();
+    }
+
+    private static Experiment appendInjection(Experiment single, Injection second) {
+        return single.withInjections(List.of(single.injections().getFirst(), second));
+    }
+}
