@@ -59,6 +59,7 @@ HISTORY_CHECKS: list[Callable[[History], Iterator[str]]] = [
     probes.check_team_isolation,
     probes.check_invalid_requests_refused,
     probes.check_purge,
+    probes.check_rollback,
     probes.check_offline_verification,
     liveness.check_submissions_run_once,
     liveness.check_acks_belong_to_runs,

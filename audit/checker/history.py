@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
 from http import HTTPStatus
@@ -60,17 +60,18 @@ class ProbeTopic(StrEnum):
     ACCESS = "access"
     INVALID_REQUEST = "invalid-request"
     PURGE = "purge"
+    ROLLBACK = "rollback"
     VERIFICATION = "verification"
 
 
 @dataclass(frozen=True)
 class Probe:
-    """A request or command, with the HTTP statuses or exit codes that the docs allow, and the actual one."""
+    """A request or command, with the HTTP statuses, exit codes or texts that the docs allow, and the actual one."""
 
     topic: ProbeTopic
     request: str
-    expected: list[int]
-    actual: int
+    expected: Sequence[int | str]
+    actual: int | str
     # Empty if the caller was entitled to the run that it read.
     output: str
 

@@ -52,10 +52,9 @@ def _load_reads(records: RecordsByType) -> Iterator[ResourceRead]:
         )
     for record in records["status"]:
         status = record["body"] | {"cancelled": record["body"].get("state") == "cancelled"}
-        keys = ["submission", "completion", "cancelled", "cancelRequested", "evidencePurged"]
-        if "completion" in status or status.get("progress", {}).get("stage") == "reporting":
-            status["outcome"] = (status.get("completion") or status["progress"]).get("outcome")
-            keys.append("outcome")
+        status["outcome"] = (status.get("completion") or status.get("progress", {})).get("outcome")
+        status["ended"] = status.get("state") in ("published", "finished", "cancelled")
+        keys = ["submission", "completion", "cancelled", "cancelRequested", "evidencePurged", "outcome", "ended"]
         for key in keys:
             text = json.dumps(status[key], sort_keys=True) if status.get(key) else None
             yield ResourceRead(f"{key} of {record['run_id']}", text, record["sent_time"], record["time"])

@@ -42,7 +42,9 @@ def check_no_timeouts(history: History) -> Iterator[str]:
 def check_history_not_vacuous(history: History) -> Iterator[str]:
     if missing := {"pass", "fail", "blocked"} - {run.outcome for run in history.runs}:
         yield f"no run had the outcome {sorted(missing)}, so the records do not exercise every check"
-    if missing_topics := set(ProbeTopic) - {probe.topic for probe in history.probes}:
+    has_rollback = any(fault.kind == "old-disk" and fault.nodes == history.shards[0] for fault in history.faults)
+    expected_topics = {topic for topic in ProbeTopic if has_rollback or topic is not ProbeTopic.ROLLBACK}
+    if missing_topics := expected_topics - {probe.topic for probe in history.probes}:
         yield f"no probe had the topic {', '.join(sorted(missing_topics))}"
     if not any(history.may_be_aborted(run) and run.cancel_time is None for run in history.runs):
         yield "no fault of an agent or of a witness majority overlapped a run"

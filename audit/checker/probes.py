@@ -1,4 +1,4 @@
-"""Access control, refusals, purging and offline verification give the documented results."""
+"""Access control, refusals, purging, rollbacks and offline verification give the documented results."""
 
 from collections.abc import Iterator
 
@@ -26,6 +26,10 @@ def check_invalid_requests_refused(history: History) -> Iterator[str]:
 
 def check_purge(history: History) -> Iterator[str]:
     return _find_mismatches(history, ProbeTopic.PURGE)
+
+
+def check_rollback(history: History) -> Iterator[str]:
+    return _find_mismatches(history, ProbeTopic.ROLLBACK)
 
 
 def check_offline_verification(history: History) -> Iterator[str]:

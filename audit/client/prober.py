@@ -11,7 +11,7 @@ from pathlib import Path
 
 from audit.checker.bundle import compute_digest
 from audit.checker.history import Probe, ProbeTopic
-from audit.client.lab_api import LabApi
+from audit.client.lab_api import RETRY_TIMEOUT_S, LabApi
 from audit.client.lab_client import LabClient
 from audit.client.record_log import RecordLog
 from audit.client.submission import Submission
@@ -53,6 +53,27 @@ class Prober:
     def probe_purged_runs(self) -> None:
         for run_id in self._client.purged_run_ids:
             self._probe_request(ProbeTopic.PURGE, OWNER_TEAM, "GET", f"/runs/{run_id}/evidence.zip", [410])
+
+    def probe_and_accept_rollback(self, run_id: str) -> None:
+        """The registry is being restored to a time before the verdict of `run_id`."""
+        probe = partial(self._probe_request, ProbeTopic.ROLLBACK, OWNER_TEAM)
+        recover_command: list[str | Path] = ["lab", "recover", "--lab", self._admin_file]
+        self._log.wait_until(
+            "the lab reports the rollback", lambda: "problem" in self._read_json("/lab"), RETRY_TIMEOUT_S
+        )
+        probe("GET", f"/runs/{run_id}", [500])
+        probe("POST", "/runs", [500], json.dumps(self._client.requests[run_id]).encode())
+        probe("POST", "/rollback/accept", [403], b"")
+        self._probe_command(ProbeTopic.ROLLBACK, recover_command, [1])
+        self._probe_command(ProbeTopic.ROLLBACK, [*recover_command, "--accept-loss"], [0])
+        self._probe_command(ProbeTopic.ROLLBACK, recover_command, [0])
+
+        completion = self._read_json(f"/runs/{run_id}").get("completion", {})
+        for key in ("outcome", "summary", "evidenceDigest"):
+            expected = [self._read_verdict(run_id)[key]]
+            result = Probe(ProbeTopic.ROLLBACK, f"{key} of {run_id}", expected, completion.get(key, "absent"), "")
+            self._log.append_record("probe", probe=asdict(result))
+        probe("GET", f"/runs/{run_id}/files/certificate.json", [410])
 
     def verify_runs(self) -> None:
         """Verifies the last run of each outcome."""
@@ -115,6 +136,9 @@ class Prober:
         probe("GET", f"/runs/{run_id}/evidence.zip", [200])
         self._client.purged_run_ids.add(run_id)
         self._probe_command(ProbeTopic.PURGE, [*purge_command, self._runs_directory / run_id], [0])
+
+    def _read_json(self, path: str) -> JsonObject:
+        return dict(json.loads(self._apis[OWNER_TEAM].call_until_response("GET", path).content))
 
     def _read_verdict(self, run_id: str) -> JsonObject:
         return dict(json.loads((self._runs_directory / run_id / "verdict.json").read_bytes()))

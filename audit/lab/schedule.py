@@ -10,7 +10,8 @@ from functools import partial
 from audit.client.lab_client import RUNS_TIMEOUT_S, LabClient
 from audit.client.prober import Prober
 from audit.client.record_log import RecordLog
-from audit.client.submission import ALL_WORKLOADS, LONG_WORKLOADS, Submission, plan_submissions
+from audit.client.submission import ALL_WORKLOADS, LONG_WORKLOADS, Submission, Workload, plan_submissions
+from audit.engine.settings import Variant
 from audit.lab import disk
 from audit.lab.fault_injector import RECOVERY_TIMEOUT_S, FaultInjector, FaultKind
 from audit.lab.local_lab import LEASE_TIMEOUT_S, OUTAGE_TIMEOUT_S, LocalLab
@@ -57,6 +58,7 @@ class Schedule:
         self._client.download_runs()
         self._prober.probe_purged_runs()
         self._wait_until_purged()
+        self._roll_back_registry()
 
     def _run_round(self, submissions: list[Submission], *fault_tasks: Callable[[], None]) -> None:
         def run_submissions() -> None:
@@ -140,6 +142,22 @@ class Schedule:
         run_concurrently(
             partial(self._injector.inject_fault, FaultKind.KILL, intact_nodes, 2),
             partial(self._injector.inject_fault, FaultKind.EMPTY_DISK, erased_nodes, 2),
+        )
+
+    def _roll_back_registry(self) -> None:
+        """Restores all disks of the first shard to the middle of a run that has since been published."""
+        run_id = self._client.submit_run(Submission("rolled-back", Workload(Variant.CORRECT), self._seed))
+        self._log.wait_until(
+            f"run {run_id} has begun", lambda: self._client.observer.has_reached_stage(run_id, "races"), RUNS_TIMEOUT_S
+        )
+        for node in self._lab.shards[0]:
+            node.save_snapshot()
+        self._client.download_runs()
+        # From here on the lab refuses valid requests, and has lost files.
+        self._client.close()
+        run_concurrently(
+            partial(self._injector.inject_fault, FaultKind.OLD_DISK, self._lab.shards[0], 0),
+            partial(self._prober.probe_and_accept_rollback, run_id),
         )
 
     def _wait_for_stage(self, stage: str) -> None:

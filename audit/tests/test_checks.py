@@ -519,6 +519,10 @@ class ChecksTest(unittest.TestCase):
         self.add_probe(ProbeTopic.PURGE, 410, 200)
         self.assert_violations("check_purge")
 
+    def test_reports_other_outcome_after_rollback(self):
+        self.add_probe(ProbeTopic.ROLLBACK, "pass", "runner_blocked")
+        self.assert_violations("check_rollback")
+
     def test_reports_verified_damaged_copy(self):
         self.add_probe(ProbeTopic.VERIFICATION, 1, 0)
         self.assert_violations("check_offline_verification")
