@@ -6,25 +6,35 @@ import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonServer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.function.Uncheck;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The receipts on one node, each in a file that is never deleted. Thread-safe. */
+/** The receipts on one node, each in a file that is never deleted, and is compressed for the checksum. Thread-safe. */
 public final class ReceiptDirectory {
     /** Lists the names that start with a prefix. */
     static final Endpoint<String, String[]> LIST_NAMES =
             new Endpoint<>("/receipts/v1/list", String.class, String[].class);
 
+    /** Leaves out a receipt that is corrupt. */
     static final Endpoint<String[], Receipt.Encoded[]> READ_RECEIPTS =
             new Endpoint<>("/receipts/v1/read", String[].class, Receipt.Encoded[].class);
+
     static final Endpoint<Receipt.Encoded[], Empty> STORE_RECEIPTS =
             new Endpoint<>("/receipts/v1/store", Receipt.Encoded[].class, Empty.class);
 
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptDirectory.class);
     private static final Pattern NAME =
             Pattern.compile("[A-Za-z0-9-]+[.](queued|cancelled|published[.][a-z_]+[.][a-z0-9:]*)");
 
@@ -40,7 +50,7 @@ public final class ReceiptDirectory {
         server.addRoute(
                 READ_RECEIPTS,
                 names -> Stream.of(names)
-                        .map(name -> Uncheck.apply(receipts::readReceipt, name))
+                        .flatMap(name -> receipts.readReceipt(name).stream())
                         .toArray(Receipt.Encoded[]::new));
         server.addRoute(STORE_RECEIPTS, batch -> Uncheck.apply(receipts::storeReceipts, batch));
     }
@@ -57,17 +67,26 @@ public final class ReceiptDirectory {
         }
     }
 
-    private Receipt.Encoded readReceipt(String name) throws IOException {
-        return new Receipt.Encoded(name, Files.readString(getFile(name)));
+    private Optional<Receipt.Encoded> readReceipt(String name) {
+        try (InputStream file = Files.newInputStream(getFile(name));
+                InputStream content = new GZIPInputStream(file)) {
+            return Optional.of(new Receipt.Encoded(name, new String(content.readAllBytes(), StandardCharsets.UTF_8)));
+        } catch (IOException e) {
+            LOG.error("Cannot read {}: {}", getFile(name), e.toString());
+            return Optional.empty();
+        }
     }
 
     private synchronized Empty storeReceipts(Receipt.Encoded[] batch) throws IOException {
         FileSync.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         for (Receipt.Encoded receipt : batch) {
-            FileSync.replaceFile(
-                    Files.write(directory.resolve("pending"), receipt.content().getBytes(StandardCharsets.UTF_8)),
-                    getFile(receipt.name()));
+            Path pendingFile = directory.resolve("pending");
+            try (OutputStream file = Files.newOutputStream(pendingFile);
+                    OutputStream content = new GZIPOutputStream(file)) {
+                content.write(receipt.content().getBytes(StandardCharsets.UTF_8));
+            }
+            FileSync.replaceFile(pendingFile, getFile(receipt.name()));
         }
         return Empty.INSTANCE;
     }

@@ -48,7 +48,7 @@ public final class RollbackDetector implements AutoCloseable {
     private final RunStore store;
     private final Map<String, Receipt> lostReceipts = new ConcurrentSkipListMap<>();
     private final List<PeriodicTask> tasks;
-    private volatile boolean isRolledBack;
+    private final Set<String> lostNames = ConcurrentHashMap.newKeySet();
 
     /** Takes ownership of {@code client}, and returns once each of {@code nodes} has been compared or has failed to answer within {@code startTimeout}. */
     public RollbackDetector(
@@ -67,7 +67,7 @@ public final class RollbackDetector implements AutoCloseable {
 
     /** Once present, it stays so for the rest of the epoch. */
     public Optional<String> findProblem() {
-        return isRolledBack ? Optional.of(PROBLEM) : Optional.empty();
+        return lostNames.isEmpty() ? Optional.empty() : Optional.of(PROBLEM);
     }
 
     /**
@@ -77,7 +77,7 @@ public final class RollbackDetector implements AutoCloseable {
      */
     public void confirmRun(String runId, Predicate<Address> nodeFilter) throws IOException {
         long copyCount = callNodes(nodes.stream().filter(nodeFilter).toList(), node -> copyRun(node, runId));
-        if (isRolledBack) {
+        if (!lostNames.isEmpty()) {
             throw new IOException(PROBLEM);
         }
         if (!session.isOpen()) {
@@ -90,6 +90,15 @@ public final class RollbackDetector implements AutoCloseable {
 
     public List<LostWrite> listLostWrites() {
         callNodes(nodes, node -> compareReceipts(node, "", CALL_TIMEOUT));
+        List<String> unreadNames = lostNames.stream()
+                .filter(name -> !lostReceipts.containsKey(name))
+                .toList();
+        if (!unreadNames.isEmpty()) {
+            throw new HttpStatusException(
+                    500,
+                    "no node supplied an intact copy of the receipts " + unreadNames
+                            + "; start every node, or else delete those files from receipts/ and restart the coordinators");
+        }
         return sortLostReceipts().map(Receipt::describeLoss).toList();
     }
 
@@ -141,7 +150,7 @@ public final class RollbackDetector implements AutoCloseable {
 
     private void copyReceipts(Address node, String namePrefix, Stream<RunRecord> runs) {
         Set<String> storedNames = compareReceipts(node, namePrefix, CALL_TIMEOUT);
-        if (!isRolledBack) {
+        if (lostNames.isEmpty()) {
             runs.flatMap(Receipt::listReceipts)
                     .filter(receipt -> !storedNames.contains(receipt.getName()))
                     .map(Receipt::encodeReceipt)
@@ -163,7 +172,7 @@ public final class RollbackDetector implements AutoCloseable {
         if (!unknownNames.isEmpty()) {
             // A successor's receipts are unknown to a deposed coordinator too.
             session.confirmEpoch();
-            isRolledBack = true;
+            lostNames.addAll(unknownNames);
             LOG.error(
                     "{} holds {} receipts that the registry lacks, such as {}: {}",
                     node,

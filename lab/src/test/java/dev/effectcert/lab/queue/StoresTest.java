@@ -8,11 +8,8 @@ import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.StorageUsage;
-import dev.effectcert.lab.api.Submission;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.queue.RunArchives.Archive;
-import dev.effectcert.lab.store.ArchiveReplica;
-import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
@@ -20,68 +17,30 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
-import dev.effectcert.registry.RegistryClient;
-import dev.effectcert.registry.RegistryMember;
 import dev.effectcert.registry.RegistryRefusedException;
-import dev.effectcert.transport.Address;
-import dev.effectcert.transport.Credentials;
-import dev.effectcert.transport.JsonServer;
-import dev.effectcert.transport.PortReservation;
-import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.verdict.Outcome;
-import io.vertx.core.Vertx;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The run store, the build store and the quota, on a registry of three members in this process. */
-class StoresTest {
+/** The run store, the build store and the quota. */
+class StoresTest extends RegistryFixture {
     private static final long MIB = 1 << 20;
 
-    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
-    private RegistryClient registry;
     private RunStore runs;
     private BuildStore builds;
     private StorageQuota quota;
-    private ArchiveStore archives;
 
     @TempDir
     Path scratchParent;
 
     @BeforeEach
-    void startRegistry(@TempDir Path directory) throws Exception {
-        Vertx vertx = VertxRuntime.createVertx(2);
-        resources.push(() -> VertxRuntime.awaitResult(vertx.close()));
-        Credentials credentials = Credentials.generateRandom();
-        List<Address> members = Stream.generate(() -> Address.ofLoopback(
-                        addResource(PortReservation.reserve()).getPort()))
-                .limit(3)
-                .toList();
-        for (int index = 0; index < members.size(); index++) {
-            JsonServer server = addResource(new JsonServer(vertx, credentials, members.get(index)));
-            addResource(RegistryMember.start(
-                    vertx, credentials, server, members, index, directory.resolve("member-" + index)));
-            addResource(new ArchiveReplica(server, directory.resolve("archives-" + index)));
-            server.start();
-        }
-        archives = addResource(new ArchiveStore(vertx, credentials, members));
-        registry = addResource(new RegistryClient(vertx, credentials, members, Duration.ofMinutes(1)));
+    void startStores(@TempDir Path directory) throws Exception {
+        startRegistry(directory);
         startEpoch();
-    }
-
-    @AfterEach
-    void stopRegistry() throws Exception {
-        for (AutoCloseable resource : resources) {
-            resource.close();
-        }
     }
 
     @Test
@@ -221,11 +180,6 @@ class StoresTest {
         assertThat(runs.getRun("run").listPurgedArchives()).containsExactly("reports", "evidence");
     }
 
-    private <T extends AutoCloseable> T addResource(T resource) {
-        resources.push(resource);
-        return resource;
-    }
-
     private Plan loadPlan(String runId, long seed, Profile profile, boolean isRegistered) throws Exception {
         Manifest manifest = createBuild("red", "build").manifest();
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
@@ -235,9 +189,7 @@ class StoresTest {
     }
 
     private void startEpoch() {
-        RegistrySession session = new RegistrySession(
-                registry,
-                registry.acquireEpoch(registry.getLease(), "coordinator").epoch());
+        RegistrySession session = openSession();
         runs = new RunStore(session);
         builds = new BuildStore(session, runs);
         quota = new StorageQuota(runs, builds, 100 * MIB);
@@ -272,18 +224,6 @@ class StoresTest {
     }
 
     private static RunSpec createSpec(String runId, String team, Build build) {
-        Submission submission = new Submission(team, "engine", null, "", "quick", 8, 1, 1);
-        return new RunSpec(
-                runId,
-                Instant.EPOCH,
-                1,
-                null,
-                submission,
-                build.buildId(),
-                build.archiveDigest(),
-                "",
-                List.of(8),
-                runId,
-                "");
+        return createSpec(runId, team, build.buildId(), build.archiveDigest());
     }
 }

@@ -1,0 +1,74 @@
+package dev.effectcert.lab.queue;
+
+import dev.effectcert.lab.api.Submission;
+import dev.effectcert.lab.store.ArchiveReplica;
+import dev.effectcert.lab.store.ArchiveStore;
+import dev.effectcert.registry.RegistryClient;
+import dev.effectcert.registry.RegistryMember;
+import dev.effectcert.transport.Address;
+import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.PortReservation;
+import dev.effectcert.transport.VertxRuntime;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+
+/** A registry of three members in this process. */
+public abstract class RegistryFixture {
+    protected final Vertx vertx = VertxRuntime.createVertx(2);
+    protected final Credentials credentials = Credentials.generateRandom();
+    protected RegistryClient registry;
+    protected ArchiveStore archives;
+
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    /** A second call replaces the registry, as if its disks had been replaced by {@code directory}. */
+    protected void startRegistry(Path directory) throws IOException {
+        List<Address> members = Stream.generate(() -> Address.ofLoopback(
+                        addResource(PortReservation.reserve()).getPort()))
+                .limit(3)
+                .toList();
+        for (int index = 0; index < members.size(); index++) {
+            JsonServer server = addResource(new JsonServer(vertx, credentials, members.get(index)));
+            addResource(RegistryMember.start(
+                    vertx, credentials, server, members, index, directory.resolve("member-" + index)));
+            addResource(new ArchiveReplica(server, directory.resolve("archives-" + index)));
+            server.start();
+        }
+        archives = addResource(new ArchiveStore(vertx, credentials, members));
+        registry = addResource(new RegistryClient(vertx, credentials, members, Duration.ofMinutes(1)));
+    }
+
+    @AfterEach
+    protected void closeResources() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+        VertxRuntime.awaitResult(vertx.close());
+    }
+
+    protected <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    protected RegistrySession openSession() {
+        return new RegistrySession(
+                registry,
+                registry.acquireEpoch(registry.getLease(), "coordinator").epoch());
+    }
+
+    protected static RunSpec createSpec(String runId, String team, String buildId, String archiveDigest) {
+        Submission submission = new Submission(team, "engine", null, "", "quick", 8, 1, 1);
+        return new RunSpec(
+                runId, Instant.EPOCH, 1, null, submission, buildId, archiveDigest, "", List.of(8), runId, "");
+    }
+}

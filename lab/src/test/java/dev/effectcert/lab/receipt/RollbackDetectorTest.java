@@ -1,0 +1,159 @@
+package dev.effectcert.lab.receipt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.LostWrite;
+import dev.effectcert.lab.api.RunState;
+import dev.effectcert.lab.queue.Allocation;
+import dev.effectcert.lab.queue.RegistryFixture;
+import dev.effectcert.lab.queue.RegistrySession;
+import dev.effectcert.lab.queue.RunArchives;
+import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.lab.queue.RunStore;
+import dev.effectcert.transport.Address;
+import dev.effectcert.transport.JsonClient;
+import dev.effectcert.transport.JsonServer;
+import dev.effectcert.verdict.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RollbackDetectorTest extends RegistryFixture {
+    private final List<Address> nodes = new ArrayList<>();
+    private RegistrySession session;
+    private RunStore runs;
+    private RollbackDetector detector;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void startLab() throws IOException {
+        for (String name : List.of("first", "second")) {
+            JsonServer server = addResource(new JsonServer(vertx, credentials, Address.ofLoopback(0)));
+            ReceiptDirectory.addRoutes(server, directory.resolve(name));
+            nodes.add(server.start());
+        }
+        startRegistry(directory.resolve("original"));
+        startEpoch(nodes);
+        startRun("run");
+    }
+
+    @Test
+    void shouldRestoreEachLostFactOnlyOnceTheOperatorAccepts() throws IOException {
+        startRun("cancelled");
+        runs.cancelRun("cancelled");
+        finishRun(Outcome.RUNNER_BLOCKED);
+        runs.addRerun("run");
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> Files.exists(directory.resolve("second/receipts/run-attempt2.queued"))
+                        && Files.exists(directory.resolve("second/receipts/cancelled.cancelled")));
+        rollBackTo("run", "cancelled");
+
+        startEpoch(nodes.subList(1, 2));
+        assertThat(detector.findProblem()).isPresent();
+        assertThatThrownBy(() -> detector.confirmRun("run", _ -> true)).hasMessageContaining("rolled back");
+        assertThat(detector.acceptRollback())
+                .containsExactly(
+                        new LostWrite("run-attempt2", "red", LostWrite.Kind.QUEUED, null),
+                        new LostWrite("cancelled", "red", LostWrite.Kind.CANCELLED, null),
+                        new LostWrite("run", "red", LostWrite.Kind.PUBLISHED, Outcome.RUNNER_BLOCKED));
+        assertThat(session.isOpen()).isFalse();
+
+        startEpoch(nodes);
+        assertThat(detector.findProblem()).isEmpty();
+        assertThat(runs.getRun("run"))
+                .returns(RunState.FINISHED, RunRecord::getState)
+                .returns(true, RunRecord::hasLostResults);
+        assertThat(runs.getRun("run").completion().rerunId()).isEqualTo("run-attempt2");
+        assertThat(runs.getRun("run-attempt2").rejection()).contains("submit it again");
+        assertThat(runs.getRun("cancelled").cancelRequested()).isTrue();
+    }
+
+    @Test
+    void shouldNotTakeTheReceiptsOfASuccessorForARollback() throws IOException {
+        RollbackDetector predecessor = detector;
+        startEpoch(nodes);
+        finishRun(Outcome.PASS);
+
+        assertThatThrownBy(() -> predecessor.confirmRun("run", _ -> true)).hasMessageContaining("epoch has ended");
+        assertThat(predecessor.findProblem()).isEmpty();
+    }
+
+    @Test
+    void shouldRefuseToConfirmARunThatNoNodeRemembers() {
+        assertThatThrownBy(() -> detector.confirmRun("run", _ -> false)).hasMessageContaining("no node");
+    }
+
+    @Test
+    void shouldReadACorruptReceiptFromAnotherNode() throws IOException {
+        finishRun(Outcome.FAIL);
+        rollBackTo("run");
+        Path file = directory.resolve("first/receipts/run.published.fail.sha256:0");
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
+
+        startEpoch(nodes.subList(0, 1));
+        assertThatThrownBy(detector::acceptRollback)
+                .hasMessageContaining(file.getFileName().toString());
+        startEpoch(nodes);
+        assertThat(detector.acceptRollback()).extracting(LostWrite::outcome).containsExactly(Outcome.FAIL);
+    }
+
+    @Test
+    void shouldNameTheOtherVerdictWhenItsOnlyHolderReturnsTooLate() throws IOException {
+        finishRun(Outcome.FAIL);
+        rollBackTo("run");
+        storeCompletion(Outcome.RUNNER_BLOCKED);
+
+        startEpoch(nodes);
+        detector.acceptRollback();
+        startEpoch(nodes);
+        assertThat(detector.findProblem()).isEmpty();
+        assertThat(runs.getRun("run").completion().warnings())
+                .singleElement()
+                .asString()
+                .contains("another verdict too: fail");
+    }
+
+    private void startEpoch(List<Address> reachableNodes) {
+        session = openSession();
+        runs = new RunStore(session);
+        detector = addResource(new RollbackDetector(
+                new JsonClient(vertx, credentials), reachableNodes, session, runs, Duration.ofMinutes(1)));
+    }
+
+    private void rollBackTo(String... runningIds) throws IOException {
+        detector.close();
+        startRegistry(directory.resolve("restored"));
+        startEpoch(List.of());
+        Stream.of(runningIds).forEach(this::startRun);
+    }
+
+    private void startRun(String runId) {
+        runs.addRun(createSpec(runId, "red", "", ""));
+        runs.updateRun(runId, run -> run.withAllocation(new Allocation(Instant.EPOCH, List.of(), 1)));
+    }
+
+    private void finishRun(Outcome outcome) throws IOException {
+        storeCompletion(outcome);
+        detector.confirmRun("run", _ -> true);
+    }
+
+    private void storeCompletion(Outcome outcome) {
+        Completion completion = new Completion(Instant.EPOCH, outcome, false, "", "sha256:0", null, null, List.of());
+        runs.updateRun("run", run -> run.withCompletion(new RunArchives.Archive("reports", 1), completion));
+    }
+}
