@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -54,6 +55,8 @@ class LabPageTest {
 
             assertThat(lab.awaitRun(passedId).completion().outcome()).isEqualTo(Outcome.PASS);
             checkLaterPass(browser);
+            checkCancellationOfRunningRun(browser, lab, submitRun(lab, build, 3));
+            checkNarrowWindow(browser);
             lab.killNode(LabFixture.AGENT);
             browser.clickElement("//a[@id='home']");
             browser.awaitText("#nodes tr:nth-child(2)", LabFixture.AGENT, "unreachable");
@@ -63,13 +66,18 @@ class LabPageTest {
             signIn(browser, lab.loadClientConfig("blue").token());
             browser.awaitText("#history", "None.");
             browser.driver.get(url + "#/runs/" + failedId);
-            browser.awaitText("#error", "does not exist");
+            browser.awaitText("#not-found", "does not exist");
+            assertThat(browser.findElement("#error").isDisplayed()).isFalse();
 
             assertThat(browser.driver.executeScript("return JSON.stringify(performance.getEntries())"))
                     .asString()
                     .contains("/api/v1/lab")
                     .doesNotContain(lab.loadClientConfig("red").token());
             assertThat(browser.listConsoleMessages()).allMatch(message -> message.matches(".*status of 40[14] .*"));
+
+            browser.clickElement("//button[.='Sign out']");
+            signIn(browser, lab.loadClientConfig("red").token());
+            checkOutage(browser, lab);
         }
     }
 
@@ -85,7 +93,9 @@ class LabPageTest {
     private void checkResults(Browser browser, String runId) throws IOException {
         browser.clickElement("//a[@id='home']");
         browser.clickElement("//a[.='" + runId + "']");
-        browser.clickElement("//button[.='View report']");
+        browser.clickElement("//a[.='View report']");
+        browser.awaitText("#viewer", "report.html");
+        browser.driver.navigate().refresh();
         browser.awaitText("#viewer", "report.html");
         browser.driver.switchTo().frame(browser.findElement("iframe"));
         // The upper case comes from the report's style sheet, which the frame's policy must allow.
@@ -93,8 +103,10 @@ class LabPageTest {
         browser.driver.switchTo().defaultContent();
 
         browser.clickElement("//summary");
-        browser.clickElement("//tr[contains(td, 'host-0')]//button[.='View']");
+        browser.clickElement("//tr[contains(td, 'host-0')]//a[.='View']");
         browser.awaitText("#viewer pre", MARKUP);
+        browser.driver.navigate().back();
+        browser.awaitText("#viewer", "report.html");
 
         for (String name : List.of("reports", "evidence")) {
             browser.clickElement("//button[.='Download " + name + ".zip']");
@@ -115,6 +127,50 @@ class LabPageTest {
         browser.clickElement("//a[.='another run']");
         browser.awaitText("#build h1", "fail");
         browser.awaitText("#history", "pass", "cancelled", "fail");
+    }
+
+    private static void checkCancellationOfRunningRun(Browser browser, LabFixture lab, String runId) throws Exception {
+        lab.awaitStage(runId, "services");
+        lab.client.cancelRun(runId);
+        lab.awaitRun(runId);
+        browser.clickElement("//a[@id='home']");
+        browser.awaitText("#history tr:has(.cancelled)", runId, "cancelled before it could be judged");
+        browser.awaitText("#history", "cancelled before it started");
+    }
+
+    private static void checkNarrowWindow(Browser browser) {
+        browser.driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+        assertThat(
+                        (Number)
+                                browser.driver.executeScript(
+                                        "return Math.max(...[...document.querySelectorAll('#history .badge')].map(badge => badge.getBoundingClientRect().right))"))
+                .satisfies(right -> assertThat(right.intValue()).isBetween(1, 390));
+        browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+
+    /** Starts on the page of a finished run. */
+    private static void checkOutage(Browser browser, LabFixture lab) throws Exception {
+        String download = "//button[.='Download reports.zip']";
+        String active = lab.client.getLab().coordinator();
+        browser.awaitText("#files", "Download reports.zip");
+        LabFixture.COORDINATORS.forEach(lab::killNode);
+        browser.clickElement(download);
+        browser.awaitText("#action-error", "The lab does not answer.");
+        lab.startNode(active);
+        LabFixture.waitUntil(
+                "the page's recovery",
+                () -> lab.client.getLab() != null
+                        && !browser.findElement("#error").isDisplayed());
+        browser.clickElement(download);
+        assertThat(browser.findElement("#action-error").isDisplayed()).isFalse();
+
+        browser.clickElement("//a[@id='home']");
+        browser.awaitText("#view", "nodes healthy");
+        lab.killNode(active);
+        browser.awaitText("#error", "The lab does not answer.");
+        assertThat(browser.findElement("main").getText()).doesNotContain("TypeError", "nodes healthy");
     }
 
     private Build uploadBuild(LabFixture lab) throws Exception {

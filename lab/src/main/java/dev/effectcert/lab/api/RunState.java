@@ -17,6 +17,10 @@ public enum RunState {
         return this == FINISHED || this == CANCELLED;
     }
 
+    public boolean hasEnded() {
+        return this != QUEUED && this != RUNNING;
+    }
+
     public boolean holdsAgents() {
         return this == RUNNING || this == PUBLISHED;
     }

@@ -98,7 +98,9 @@ public final class TeamRuns {
                 .filter(run -> query.team() == null || query.team().equals(run.getTeam()))
                 .filter(run -> query.buildDigest() == null
                         || query.buildDigest().equals(run.spec().submission().buildDigest()))
-                .filter(run -> query.state() == null || query.state() == run.getState());
+                .filter(run -> query.state() == null || query.state() == run.getState())
+                .filter(run ->
+                        query.ended() == null || query.ended() == run.getState().hasEnded());
     }
 
     private List<RunStatus> describeRuns(List<RunRecord> runs) {

@@ -12,6 +12,15 @@ export class ApiError extends Error {
   }
 }
 
+/**
+ * @param {unknown} error
+ * @returns {string} a sentence
+ */
+export function describeError(error) {
+  const message = error instanceof Error ? error.message : String(error);
+  return message.charAt(0).toUpperCase() + message.slice(1).replace(/\.?$/, ".");
+}
+
 /** @returns {string | null} */
 export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
@@ -37,6 +46,8 @@ export async function sendRequest(segments, options = {}, query = {}) {
   const response = await fetch(`api/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(query)}`, {
     ...options,
     headers: { Authorization: `Bearer ${getToken()}` },
+  }).catch(() => {
+    throw new Error("The lab does not answer.");
   });
   if (!response.ok) {
     throw new ApiError(response.status, (await response.json()).error);

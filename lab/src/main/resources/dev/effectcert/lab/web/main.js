@@ -1,5 +1,5 @@
-import { ApiError, fetchLab, getToken, removeToken, storeToken } from "./api.js";
-import { getElement, updateChildren } from "./dom.js";
+import { ApiError, describeError, fetchLab, getToken, removeToken, storeToken } from "./api.js";
+import { createSection, getElement, updateChildren } from "./dom.js";
 import { loadBuildView, loadLabView, loadTeamView } from "./overview.js";
 import { loadRunView } from "./run-view.js";
 
@@ -18,7 +18,7 @@ function loadView(lab) {
   const paging = Object.fromEntries(new URLSearchParams(query));
   switch (view) {
     case "runs":
-      return loadRunView(id);
+      return loadRunView(id, paging.file);
     case "builds":
       return loadBuildView(id);
     case "teams":
@@ -42,6 +42,7 @@ async function refreshView(ownGeneration) {
     if (generation === ownGeneration) {
       getElement("caller").textContent = `${lab.caller} on ${lab.coordinator}`;
       updateChildren(getElement("view"), sections);
+      getElement("view").classList.remove("stale");
       showError("");
     }
   } catch (error) {
@@ -51,8 +52,13 @@ async function refreshView(ownGeneration) {
     if (error instanceof ApiError && error.status === 401) {
       signOut();
       showError("The lab refused the token.");
+    } else if (error instanceof ApiError && error.status === 404) {
+      getElement("view").classList.remove("stale");
+      updateChildren(getElement("view"), [createSection("not-found", "Not found", describeError(error))]);
+      showError("");
     } else {
-      showError(`This page is not current, and keeps retrying. ${error}`);
+      getElement("view").classList.add("stale");
+      showError(`${describeError(error)} This page is not current, and keeps retrying.`);
     }
   }
 }
@@ -61,10 +67,10 @@ async function refreshView(ownGeneration) {
 async function showRoute() {
   const ownGeneration = ++generation;
   const isSignedIn = getToken() !== null;
-  for (const id of ["view", "viewer", "caller"]) {
+  for (const id of ["view", "caller"]) {
     getElement(id).replaceChildren();
   }
-  getElement("viewer").hidden = true;
+  getElement("action-error").hidden = true;
   getElement("sign-in").hidden = isSignedIn;
   getElement("sign-out").hidden = !isSignedIn;
   showError("");

@@ -14,13 +14,17 @@ const BYTES_PER_GIB = 2 ** 30;
 export async function loadLabView(lab, paging) {
   const healthyCount = lab.nodes.filter((node) => node.healthy).length;
   return [
-    createElement("section", [
-      createBadge(
-        `${healthyCount} of ${lab.nodes.length} nodes healthy`,
-        healthyCount === lab.nodes.length ? "healthy" : "unhealthy",
-      ),
-      ` ${lab.runningRuns} running and ${lab.queuedRuns} queued, over all teams`,
-    ]),
+    createElement(
+      "section",
+      [
+        createBadge(
+          `${healthyCount} of ${lab.nodes.length} nodes healthy`,
+          healthyCount === lab.nodes.length ? "healthy" : "unhealthy",
+        ),
+        ` ${lab.runningRuns} running and ${lab.queuedRuns} queued, over all teams`,
+      ],
+      { id: "health" },
+    ),
     ...(await loadRunSections({}, paging)),
     createSection("nodes", "Nodes", createNodeTable(lab.nodes)),
   ];
@@ -71,7 +75,12 @@ async function loadRunSections(filter, paging) {
   // In the order of a run's life cycle, so that a run which changes state meanwhile is in at least one list.
   const queued = await fetchRuns({ ...filter, state: "queued", limit: MAX_PAGE_SIZE });
   const running = await fetchRuns({ ...filter, state: "running", limit: MAX_PAGE_SIZE });
-  const history = await fetchRuns({ ...filter, state: "finished", ...paging, limit: HISTORY_PAGE_SIZE });
+  const history = await fetchRuns({
+    ...filter,
+    ended: "true",
+    ...paging,
+    limit: HISTORY_PAGE_SIZE,
+  });
   queued.runs.sort((left, right) => (left.queuePosition ?? 0) - (right.queuePosition ?? 0));
   return [
     createSection("running", "Running", createTable(running.runs, { ...RUN_COLUMNS, Progress: createProgress })),
@@ -88,9 +97,7 @@ async function loadRunSections(filter, paging) {
       createHistoryTable(history.runs, await fetchFailedDigests(history.runs)),
       createElement("p", [
         createPageLink("Newest runs", {}),
-        " · ",
-        history.nextBefore && [createPageLink("Older runs", { ...paging, before: history.nextBefore }), " · "],
-        createPageLink("Runs cancelled in the queue", { state: "cancelled" }),
+        history.nextBefore && [" · ", createPageLink("Older runs", { before: history.nextBefore })],
       ]),
     ]),
   ];

@@ -1,10 +1,11 @@
-import { fetchFiles, fetchRun, sendRequest } from "./api.js";
+import { describeError, fetchFiles, fetchRun, sendRequest } from "./api.js";
 import { createElement, createLink, createSection, createTable, createTime, getElement } from "./dom.js";
 import {
   createEngineName,
   createFailedBuildNotice,
   createOutcomeBadge,
   createProgress,
+  createSummary,
   fetchFailedDigests,
 } from "./runs.js";
 
@@ -13,24 +14,31 @@ const MAX_VIEWED_BYTES = 1 << 20;
 
 /**
  * @param {string} runId
+ * @param {string} [path] the file to show, in the run's output directory
  * @returns {Promise<HTMLElement[]>}
  */
-export async function loadRunView(runId) {
+export async function loadRunView(runId, path) {
   const run = await fetchRun(runId);
   const isActive = run.state === "queued" || run.state === "running";
   const summary = createElement(
     "section",
     [
       createElement("h1", [createOutcomeBadge(run), " ", createEngineName(run.submission)]),
-      createElement("div", isActive ? createProgress(run) : run.completion?.summary),
+      createElement("div", isActive ? createProgress(run) : createSummary(run)),
       createFailedBuildNotice(run, await fetchFailedDigests([run])),
       createProperties(run),
       isActive && !run.cancelRequested && createButton("Cancel run", () => cancelRun(runId)),
     ],
     { id: "run" },
   );
-  // A finished run's files never change, so their section is loaded once.
-  return run.completion ? [summary, document.getElementById("files") ?? (await loadFileSection(run))] : [summary];
+  if (!run.completion) {
+    return [summary];
+  }
+  // A finished run's files never change, so their sections are loaded once.
+  const files = document.getElementById("files") ?? (await loadFileSection(run));
+  return path
+    ? [summary, files, document.getElementById("viewer") ?? (await loadViewer(runId, path))]
+    : [summary, files];
 }
 
 /**
@@ -66,8 +74,11 @@ function createProperties(run) {
  */
 async function loadFileSection({ runId, evidencePurged }) {
   const files = await fetchFiles(runId);
+  if (files.length === 0) {
+    return createSection("files", "Results", "The lab has no files of this run.");
+  }
   return createSection("files", "Results", [
-    createButton("View report", () => showFile(runId, REPORT_FILE)),
+    createFileLink("View report", runId, REPORT_FILE),
     createButton("Download reports.zip", () => downloadFile(runId, "reports.zip")),
     evidencePurged
       ? "The evidence and logs were purged."
@@ -83,7 +94,7 @@ async function loadFileSection({ runId, evidencePurged }) {
         File: (file) => createElement("bdi", file.path),
         Bytes: (file) => file.bytes.toLocaleString(),
         Actions: ({ path }) => [
-          createButton("View", () => showFile(runId, path)),
+          createFileLink("View", runId, path),
           createButton("Download", () => downloadFile(runId, `files/${path}`)),
         ],
       }),
@@ -99,11 +110,15 @@ async function loadFileSection({ runId, evidencePurged }) {
 function createButton(label, action) {
   const button = createElement("button", label, { type: "button" });
   button.addEventListener("click", async () => {
+    const notice = getElement("action-error");
+    notice.hidden = true;
     button.disabled = true;
     try {
       await action();
     } catch (error) {
-      showInViewer(`${label} failed`, createElement("p", String(error), { className: "notice fail" }));
+      notice.textContent = `${label} failed. ${describeError(error)}`;
+      notice.hidden = false;
+      notice.scrollIntoView();
     } finally {
       button.disabled = false;
     }
@@ -139,11 +154,24 @@ async function downloadFile(runId, path) {
 }
 
 /**
+ * @param {string} label
  * @param {string} runId
  * @param {string} path in the run's output directory
+ * @returns {HTMLElement}
  */
-async function showFile(runId, path) {
-  const route = location.hash;
+function createFileLink(label, runId, path) {
+  return createElement("a", label, {
+    className: "button",
+    href: `#/runs/${encodeURIComponent(runId)}?${new URLSearchParams({ file: path })}`,
+  });
+}
+
+/**
+ * @param {string} runId
+ * @param {string} path in the run's output directory
+ * @returns {Promise<HTMLElement>}
+ */
+async function loadViewer(runId, path) {
   const blob = await fetchBlob(runId, `files/${path}`);
   const content =
     path === REPORT_FILE
@@ -152,9 +180,9 @@ async function showFile(runId, path) {
           blob.size > MAX_VIEWED_BYTES && createElement("small", "Only the last MiB is shown."),
           createElement("pre", await blob.slice(-MAX_VIEWED_BYTES).text()),
         ];
-  if (location.hash === route) {
-    showInViewer(path, content);
-  }
+  const viewer = createSection("viewer", path, createElement("div", content));
+  requestAnimationFrame(() => viewer.scrollIntoView());
+  return viewer;
 }
 
 /**
@@ -172,15 +200,4 @@ function createReportFrame(html) {
     }
   });
   return frame;
-}
-
-/**
- * @param {string} heading
- * @param {Content} content
- */
-function showInViewer(heading, content) {
-  const viewer = getElement("viewer");
-  viewer.replaceChildren(createElement("h2", heading), createElement("div", content));
-  viewer.hidden = false;
-  viewer.scrollIntoView();
 }

@@ -33,10 +33,44 @@ export function createEngineName(submission) {
 
 /**
  * @param {RunStatus} run
+ * @returns {boolean} whether the cancellation is why the run has no result for its engine
+ */
+function isCancelled(run) {
+  return run.state === "cancelled" || (run.cancelRequested && getOutcome(run) === "runner_blocked");
+}
+
+/**
+ * @param {RunStatus} run
+ * @returns {Outcome | undefined}
+ */
+function getOutcome(run) {
+  return run.completion?.outcome ?? run.progress?.outcome;
+}
+
+/**
+ * @param {RunStatus} run
  * @returns {HTMLElement}
  */
 export function createOutcomeBadge(run) {
-  return createBadge(run.completion?.outcome ?? run.state);
+  return createBadge(isCancelled(run) ? "cancelled" : (getOutcome(run) ?? run.state));
+}
+
+/**
+ * @param {RunStatus} run neither queued nor running
+ * @returns {Content}
+ */
+export function createSummary(run) {
+  const cancellation = run.startedAt
+    ? "The run was cancelled before it could be judged, so its verdict is runner_blocked."
+    : "The run was cancelled before it started.";
+  return [
+    isCancelled(run)
+      ? cancellation
+      : (run.completion?.summary ?? "The verdict is published. Its files are being stored."),
+    [run.problem, ...(run.completion?.warnings ?? [])].map(
+      (text) => text && createElement("p", text, { className: "notice blocked" }),
+    ),
+  ];
 }
 
 /**
@@ -122,6 +156,6 @@ export function createHistoryTable(runs, failedDigests) {
       createOutcomeBadge(run),
       run.completion?.certifying === false && createElement("small", "not\u00a0certifying"),
     ],
-    Summary: (run) => [run.completion?.summary, createFailedBuildNotice(run, failedDigests)],
+    Summary: (run) => [createSummary(run), createFailedBuildNotice(run, failedDigests)],
   });
 }

@@ -34,6 +34,7 @@ interface RunProgress {
   stage: string;
   counts: { readyHosts: number; effects: number; provenRaces: number; landedFaults: number };
   quietRemaining?: string;
+  outcome?: Outcome;
 }
 interface Completion {
   finishedAt: string;
@@ -42,10 +43,11 @@ interface Completion {
   summary: string;
   abortCause?: string;
   rerunId?: string;
+  warnings?: string[];
 }
 interface RunStatus {
   runId: string;
-  state: "queued" | "running" | "finished" | "cancelled";
+  state: "queued" | "running" | "published" | "finished" | "cancelled";
   submission: Submission;
   queuedAt: string;
   rerunOf?: string;
