@@ -38,6 +38,7 @@ final class PhaseRunner {
     private final Races races;
     private final ScenarioRunner scenarios;
     private final LoadRunner load;
+    private volatile Optional<String> proxyBypass = Optional.empty();
 
     PhaseRunner(RunContext context, Deployment deployment, LinkProxy proxy, FaultLog faultLog, RunHooks hooks) {
         this.context = context;
@@ -113,7 +114,10 @@ final class PhaseRunner {
 
     private void runUnlessAbandoned(Phase phase, Supplier<Optional<String>> work) {
         progress.startPhase();
-        progress.findAbandonCause().or(work).ifPresent(cause -> context.recordEvent(new PhaseAbandoned(phase, cause)));
+        progress.findAbandonCause()
+                .or(() -> proxyBypass)
+                .or(work)
+                .ifPresent(cause -> context.recordEvent(new PhaseAbandoned(phase, cause)));
     }
 
     private void runControls() {
@@ -125,6 +129,7 @@ final class PhaseRunner {
                         context.listOwnWorkflows(PlannedWorkflow.Purpose.CONTROL),
                         workflow -> workflows.runWorkflow(workflow.index()));
         Waits.awaitResult(controlRaces);
+        proxyBypass = deployment.findProxyBypass();
     }
 
     private void runControlRaces() {

@@ -121,7 +121,7 @@ final class RunSession implements AutoCloseable {
         Vertx vertx = VertxRuntime.createVertx(HOST_EVENT_LOOP_COUNT, sandbox.getNetwork());
         context = new RunContext(share, plan, gateway, tasks, vertx);
         deployment = context.createMainDeployment(directory, sandbox);
-        proxy = context.openProxy(deployment, tunnelClient);
+        proxy = context.openProxy(deployment, tunnelClient, assignment.outageTimeout());
         faultLog = new FaultLog(gateway.getRecorder(), context.listOwnFaults());
         phases = new PhaseRunner(context, deployment, proxy, faultLog, hooks);
         sandbox.startMonitor(this::stopAtLimit, this::recordFailure);

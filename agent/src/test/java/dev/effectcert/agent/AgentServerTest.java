@@ -101,7 +101,8 @@ class AgentServerTest {
                 root.toString(),
                 StepTokens.generateKey(),
                 shards,
-                List.of(address));
+                List.of(address),
+                Duration.ZERO);
     }
 
     @AfterEach
@@ -122,7 +123,8 @@ class AgentServerTest {
                 root.toString(),
                 assignment.tokenKey(),
                 assignment.shards(),
-                assignment.agents());
+                assignment.agents(),
+                assignment.outageTimeout());
 
         assertStatus(422, () -> createClient(1).assignRun(otherSchedule));
         assertStatus(404, () -> createClient(1).pollProgress(null));
@@ -165,7 +167,8 @@ class AgentServerTest {
                 root.toString(),
                 StepTokens.generateKey(),
                 assignment.shards(),
-                assignment.agents());
+                assignment.agents(),
+                assignment.outageTimeout());
         assertStatus(422, () -> createClient(2).assignRun(otherKey));
 
         createClient(2).releaseRun();

@@ -3,6 +3,7 @@ package dev.effectcert.coordinator;
 import dev.effectcert.agent.api.Assignment;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.transport.Address;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -21,8 +22,9 @@ public record Placement(String tokenKey, List<List<Address>> shards, List<Addres
         return FORMAT.encodeValue(this);
     }
 
-    Assignment createAssignment(RunDescription run, String scheduleDigest, int agentIndex, String buildDirectory) {
-        return new Assignment(run, scheduleDigest, agentIndex, buildDirectory, tokenKey, shards, agents);
+    Assignment createAssignment(
+            RunDescription run, String scheduleDigest, int agentIndex, String buildDirectory, Duration outageTimeout) {
+        return new Assignment(run, scheduleDigest, agentIndex, buildDirectory, tokenKey, shards, agents, outageTimeout);
     }
 
     @Override

@@ -48,8 +48,8 @@ record RunSealer(
                     String buildDirectory =
                             buildDirectories.get(agent.getIndex()).orElseThrow();
                     agent.getClient()
-                            .assignRun(
-                                    placement.createAssignment(run, scheduleDigest, agent.getIndex(), buildDirectory));
+                            .assignRun(placement.createAssignment(
+                                    run, scheduleDigest, agent.getIndex(), buildDirectory, context.outageTimeout()));
                 });
                 return;
             }

@@ -1,12 +1,9 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.evidence.Recorder;
-import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.proxy.framing.DetectingFramer;
 import dev.effectcert.proxy.framing.Framer;
 import dev.effectcert.proxy.framing.MessageSplitter;
-import dev.effectcert.proxy.framing.RequestListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
@@ -14,7 +11,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,9 +30,8 @@ public final class HostLinks {
     private final boolean hasClaimLink;
     private final LoopbackSockets sockets;
     private final Queue<Future<?>> periodicTasks = new ConcurrentLinkedQueue<>();
+
     private final @Nullable Intercepted intercepted;
-    private final Duration stallThreshold;
-    private final Recorder recorder;
     private final Map<String, String> environment = new ConcurrentHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final Set<Connection> connectionsToReset = new HashSet<>();
@@ -44,25 +39,17 @@ public final class HostLinks {
     private @Nullable LostReply lostReply;
     private @Nullable ReplyHold replyHold;
     private volatile LinkObserver observer = LinkObserver.NONE;
-    private volatile Optional<ServiceDelayMonitor> delayMonitor = Optional.empty();
 
     /** Presents the messages on the outgoing connections of {@code host} to {@code holds}. */
     record Intercepted(int host, MessageHolds holds) {}
 
     private record ActivePartition(Partition scope, Runnable onHeld) {}
 
-    HostLinks(
-            EventLoop eventLoop,
-            LinkSettings settings,
-            LoopbackSockets sockets,
-            Recorder recorder,
-            @Nullable Intercepted intercepted) {
+    HostLinks(EventLoop eventLoop, LinkSettings settings, LoopbackSockets sockets, @Nullable Intercepted intercepted) {
         this.intercepted = intercepted;
         this.eventLoop = eventLoop;
         hasClaimLink = settings.hasClaimLink();
-        stallThreshold = settings.stallThreshold();
         this.sockets = sockets;
-        this.recorder = recorder;
     }
 
     /** Reports the connections that are opened from now on to {@code observer}. Open ones keep their observer. */
@@ -91,25 +78,6 @@ public final class HostLinks {
     /** Returns the environment variables that tell the host its listening ports. */
     public Map<String, String> getEnvironment() {
         return Map.copyOf(environment);
-    }
-
-    /** Records the waits on the connections that are opened from now on as those of {@code sender}. */
-    public void startDelayMonitor(Sender sender) {
-        Duration threshold = stallThreshold.dividedBy(5);
-        if (delayMonitor.isEmpty()) {
-            schedulePeriodicTask(() -> delayMonitor.ifPresent(ServiceDelayMonitor::recordDueWaits), threshold);
-        }
-        delayMonitor = Optional.of(new ServiceDelayMonitor(sender, threshold, stallThreshold, recorder));
-    }
-
-    /** Records the waits that have not ended, which a seal would otherwise leave out. */
-    public void recordOpenWaits() {
-        delayMonitor.ifPresent(ServiceDelayMonitor::recordOpenWaits);
-    }
-
-    /** Ends and records the waits of an incarnation that has exited. */
-    public void stopDelayMonitor() {
-        delayMonitor.ifPresent(ServiceDelayMonitor::stopMonitoring);
     }
 
     /**
@@ -186,13 +154,10 @@ public final class HostLinks {
 
     Connection addConnection(SocketChannel client, LinkKind kind, LinkTarget target) {
         ConnectionObserver connectionObserver = observer.observeConnection(kind, target);
-        // A claim link carries no renewal, and its waits are mostly for the locks of racers that the harness holds.
-        RequestListener listener =
-                delayMonitor.isPresent() && kind != LinkKind.CLAIM ? delayMonitor.get() : connectionObserver;
         MessageSplitter splitter = intercepted == null || kind == LinkKind.INCOMING_PEER ? null : new MessageSplitter();
         Connection connection = new Connection(
                 new LinkPolicy(kind),
-                kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(listener, splitter),
+                kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(connectionObserver, splitter),
                 connectionObserver);
         if (intercepted != null && splitter != null) {
             connection.interceptMessages(

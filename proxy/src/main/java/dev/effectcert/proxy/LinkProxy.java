@@ -3,14 +3,12 @@ package dev.effectcert.proxy;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.StallMonitor;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
-import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.proxy.framing.Framer;
 import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.transport.Address;
-import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.Network;
 import io.netty.channel.EventLoop;
@@ -20,61 +18,59 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.net.NetSocket;
-import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The TCP proxy between one run's hosts on this agent and their services and peers. Thread-safe. */
 public final class LinkProxy implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(LinkProxy.class);
-    private static final Duration TUNNEL_TIMEOUT = Duration.ofSeconds(10);
-
     private static final int MAX_EVENT_LOOPS = 8;
 
     private final LinkSettings settings;
-    private final String runId;
     private final LinkRoutes routes;
-    private final JsonClient tunnelClient;
+    private final Tunnels tunnels;
     private final Recorder recorder;
+    private final ConnectionBudget.Account connections;
     private final EventLoopGroup eventLoops;
     /** Null unless this is the proxy of a cell. */
     private final @Nullable MessageHolds holds;
 
     private final LoopbackSockets sockets;
     /** Control racers and their service are part of the agent. */
-    private final LoopbackSockets controlSockets = new LoopbackSockets(Network.MACHINE);
+    private final LoopbackSockets controlSockets;
+    /** Those of the run's main proxy and of its cells. */
+    private final List<LoopbackSockets> runSockets;
 
     private final Map<Integer, HostLinks> linksByHost = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> incomingPortsByHost = new ConcurrentHashMap<>();
-    private final Set<Address> monitoredAgents = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean hasTunnelFailed = new AtomicBoolean();
-
-    public LinkProxy(Plan plan, String runId, LinkRoutes routes, JsonClient tunnelClient, Recorder recorder) {
-        this(
-                new LinkSettings(plan.getManifest(), plan.getProfile().hosts(), plan.getStallThreshold()),
-                runId,
-                routes,
-                tunnelClient,
-                recorder);
-    }
 
     public LinkProxy(
             LinkSettings settings, String runId, LinkRoutes routes, JsonClient tunnelClient, Recorder recorder) {
+        this(settings, runId, routes, tunnelClient, recorder, ConnectionBudget.PROCESS);
+    }
+
+    LinkProxy(
+            LinkSettings settings,
+            String runId,
+            LinkRoutes routes,
+            JsonClient tunnelClient,
+            Recorder recorder,
+            ConnectionBudget budget) {
         this.settings = settings;
-        this.runId = runId;
         this.routes = routes;
-        sockets = new LoopbackSockets(routes.getNetwork());
-        this.tunnelClient = tunnelClient;
+        runSockets = new CopyOnWriteArrayList<>();
+        connections = budget.openAccount(settings.hostCount(), this::evictRun);
+        sockets = new LoopbackSockets(routes.getNetwork(), connections);
+        controlSockets = new LoopbackSockets(Network.MACHINE, connections);
+        runSockets.add(sockets);
+        tunnels = new Tunnels(settings, runId, tunnelClient, recorder);
         this.recorder = recorder;
         holds = null;
         eventLoops = new MultiThreadIoEventLoopGroup(
@@ -86,11 +82,18 @@ public final class LinkProxy implements AutoCloseable {
     }
 
     private LinkProxy(LinkProxy parent, int hostCount, LinkRoutes routes, Recorder recorder) {
-        settings = new LinkSettings(parent.settings.manifest(), hostCount, parent.settings.stallThreshold());
-        runId = parent.runId;
+        settings = new LinkSettings(
+                parent.settings.manifest(),
+                hostCount,
+                parent.settings.stallThreshold(),
+                parent.settings.outageTimeout());
+        connections = parent.connections;
+        runSockets = parent.runSockets;
         this.routes = routes;
-        sockets = new LoopbackSockets(routes.getNetwork());
-        tunnelClient = parent.tunnelClient;
+        sockets = new LoopbackSockets(routes.getNetwork(), connections);
+        controlSockets = new LoopbackSockets(Network.MACHINE, connections);
+        runSockets.add(sockets);
+        tunnels = parent.tunnels;
         this.recorder = recorder;
         EventLoop eventLoop = parent.eventLoops.next();
         eventLoops = eventLoop;
@@ -113,7 +116,7 @@ public final class LinkProxy implements AutoCloseable {
     public HostLinks openLinks(int host) {
         EventLoop eventLoop = eventLoops.next();
         HostLinks links = new HostLinks(
-                eventLoop, settings, sockets, recorder, holds == null ? null : new HostLinks.Intercepted(host, holds));
+                eventLoop, settings, sockets, holds == null ? null : new HostLinks.Intercepted(host, holds));
         for (ServiceSpec service : settings.manifest().services()) {
             LinkTarget target = new LinkTarget.Service(service.name());
             monitorRoute(target);
@@ -137,7 +140,7 @@ public final class LinkProxy implements AutoCloseable {
      */
     public HostLinks openControlLink(String portVariable, int port) {
         EventLoop eventLoop = eventLoops.next();
-        HostLinks links = new HostLinks(eventLoop, settings, controlSockets, recorder, null);
+        HostLinks links = new HostLinks(eventLoop, settings, controlSockets, null);
         LinkKind kind = settings.hasClaimLink() ? LinkKind.CLAIM : LinkKind.SERVICE;
         LinkTarget target = new LinkTarget.Service(portVariable);
         links.openPort(
@@ -158,13 +161,15 @@ public final class LinkProxy implements AutoCloseable {
         linksByHost.values().forEach(HostLinks::stopObserving);
         sockets.close();
         controlSockets.close();
+        runSockets.remove(sockets);
         if (holds == null) {
+            connections.close();
             var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }
     }
 
     String getRunId() {
-        return runId;
+        return tunnels.getRunId();
     }
 
     /** Resolves a local host to its incoming link, so that its partitions also apply to connections from its peers. */
@@ -185,12 +190,12 @@ public final class LinkProxy implements AutoCloseable {
                 socket.pause(),
                 /* isInitiator= */ false,
                 eventLoop,
-                this::recordBrokenTunnel,
+                tunnels::recordBrokenTunnel,
                 client -> {
                     Connection connection =
                             new Connection(new Connection.Policy() {}, Framer.NONE, ConnectionObserver.NONE);
                     connection.attachClient(client);
-                    sockets.connectServer(eventLoop, port, connection);
+                    sockets.connectTunnel(eventLoop, port, connection);
                 });
     }
 
@@ -201,29 +206,14 @@ public final class LinkProxy implements AutoCloseable {
         });
     }
 
-    private void recordBrokenTunnel() {
-        recordTunnelFailure("a connection between two agents broke while it carried an engine link");
-    }
-
-    /** The engine sees what it would in a service crash, so without this record its repeats would look unjustified. */
-    private void recordTunnelFailure(String message) {
-        // One record blocks the run, and an engine may reconnect without any delay.
-        if (hasTunnelFailed.compareAndSet(false, true)) {
-            recorder.recordEvent(new HarnessFailed(message));
-            LOG.warn("Run {}: {}", runId, message);
-        }
+    private void evictRun(String reason) {
+        recorder.recordEvent(new HarnessFailed(reason));
+        runSockets.forEach(LoopbackSockets::startClosing);
     }
 
     private void monitorRoute(LinkTarget target) {
-        if (routes.findRoute(target) instanceof Route.Remote(Address address) && monitoredAgents.add(address)) {
-            TunnelMonitor monitor = new TunnelMonitor(
-                    settings.stallThreshold(),
-                    () -> tunnelClient.callEndpointAsync(address, TunnelServer.PROBE, runId, TUNNEL_TIMEOUT),
-                    recorder::recordEvent,
-                    recorder.getTimeNs());
-            long periodNs = settings.stallThreshold().toNanos() / TunnelMonitor.CHECKS_PER_THRESHOLD;
-            var _ = eventLoops.scheduleWithFixedDelay(
-                    () -> monitor.checkAgent(recorder.getTimeNs()), 0, periodNs, TimeUnit.NANOSECONDS);
+        if (routes.findRoute(target) instanceof Route.Remote(Address address)) {
+            tunnels.monitorAgent(address, eventLoops);
         }
     }
 
@@ -255,23 +245,7 @@ public final class LinkProxy implements AutoCloseable {
         switch (route) {
             case null -> connection.refuseClient();
             case Route.Local(int port) -> sockets.connectServer(eventLoop, port, connection);
-            case Route.Remote(Address address) ->
-                tunnelClient
-                        .openSocket(address, TunnelServer.formatPath(runId, target), TUNNEL_TIMEOUT)
-                        .onSuccess(socket -> TunnelSocket.wrapSocket(
-                                socket,
-                                /* isInitiator= */ true,
-                                eventLoop,
-                                this::recordBrokenTunnel,
-                                connection::attachServer))
-                        .onFailure(failure -> {
-                            // A target that has not started yet is refused on its own agent too.
-                            if (!(failure instanceof HttpStatusException refusal
-                                    && refusal.getStatus() == TunnelServer.UNKNOWN_TARGET_STATUS)) {
-                                recordTunnelFailure("cannot open a tunnel to " + target + ": " + failure.getMessage());
-                            }
-                            eventLoop.execute(connection::refuseClient);
-                        });
+            case Route.Remote(Address address) -> tunnels.connectServer(eventLoop, address, target, connection);
         }
     }
 }

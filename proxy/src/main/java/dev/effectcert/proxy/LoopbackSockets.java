@@ -3,6 +3,7 @@ package dev.effectcert.proxy;
 import dev.effectcert.transport.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,8 +24,10 @@ import java.util.function.Consumer;
 final class LoopbackSockets implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
     private final Network network;
+    private final ConnectionBudget.Account connections;
 
-    LoopbackSockets(Network network) {
+    LoopbackSockets(Network network, ConnectionBudget.Account connections) {
+        this.connections = connections;
         this.network = network;
     }
 
@@ -32,6 +35,10 @@ final class LoopbackSockets implements AutoCloseable {
     @Override
     public void close() {
         var _ = channels.close().awaitUninterruptibly();
+    }
+
+    void startClosing() {
+        var _ = channels.close();
     }
 
     /** Listens on a free port and returns it. An accepted channel is not read until {@code acceptor} says so. */
@@ -45,6 +52,7 @@ final class LoopbackSockets implements AutoCloseable {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         channels.add(channel);
+                        countConnection(channel);
                         acceptor.accept(channel);
                     }
                 })
@@ -55,6 +63,20 @@ final class LoopbackSockets implements AutoCloseable {
 
     /** Connects to {@code port} as the server of {@code connection}. */
     void connectServer(EventLoop eventLoop, int port, Connection connection) {
+        var _ = openServerChannel(eventLoop, port, connection);
+    }
+
+    /** Like {@link #connectServer}, for a client on another agent, whose connection no listener has counted. */
+    void connectTunnel(EventLoop eventLoop, int port, Connection connection) {
+        countConnection(openServerChannel(eventLoop, port, connection));
+    }
+
+    private void countConnection(Channel channel) {
+        connections.addConnection();
+        var _ = channel.closeFuture().addListener(_ -> connections.removeConnection());
+    }
+
+    private Channel openServerChannel(EventLoop eventLoop, int port, Connection connection) {
         ChannelFuture connecting = new Bootstrap()
                 .group(eventLoop)
                 .channelFactory((ChannelFactory<NioSocketChannel>) network::openNioChannel)
@@ -70,5 +92,6 @@ final class LoopbackSockets implements AutoCloseable {
                 connection.refuseClient();
             }
         });
+        return connecting.channel();
     }
 }

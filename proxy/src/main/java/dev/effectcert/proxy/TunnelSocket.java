@@ -27,6 +27,7 @@ final class TunnelSocket implements LinkSocket {
     private final Runnable onBroken;
     private final RecordParser parser = RecordParser.newFixed(Short.BYTES);
     private boolean parsingLength = true;
+    private volatile boolean hasReceived;
     private boolean reading;
     private boolean inputEnded;
     private boolean outputEnded;
@@ -113,6 +114,7 @@ final class TunnelSocket implements LinkSocket {
     }
 
     private void parseField(Buffer field, Pipe input) {
+        hasReceived = true;
         if (!parsingLength) {
             parsingLength = true;
             parser.fixedSizeMode(Short.BYTES);
@@ -140,7 +142,8 @@ final class TunnelSocket implements LinkSocket {
     }
 
     private void reportSocketEnd(Pipe input) {
-        if (!closed && !resetSent && !(inputEnded && outputEnded)) {
+        // An initiator closes an attempt that has timed out, and itself reports a break of any other.
+        if ((isInitiator || hasReceived) && !closed && !resetSent && !(inputEnded && outputEnded)) {
             onBroken.run();
         }
         reportClose(input);

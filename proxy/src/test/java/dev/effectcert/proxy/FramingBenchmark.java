@@ -6,6 +6,7 @@ import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.proxy.framing.DetectingFramer;
 import dev.effectcert.proxy.framing.Framer;
+import dev.effectcert.proxy.monitor.LinkMonitor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
@@ -37,13 +38,13 @@ class FramingBenchmark {
 
     private static long measureExchange(String startup, String request, String reply, int exchangesPerConnection) {
         FakeRecorder recorder = new FakeRecorder();
-        ServiceDelayMonitor monitor =
-                new ServiceDelayMonitor(new Sender(0, 0), Duration.ofSeconds(1), Duration.ofSeconds(5), recorder);
+        LinkMonitor monitor =
+                new LinkMonitor(new Sender(0, 0), recorder, Duration.ofSeconds(1), Duration.ofSeconds(5), () -> {});
         ByteBuf requestData = encodeText(request);
         ByteBuf replyData = encodeText(reply);
         long startNs = System.nanoTime();
         for (int total = 0; total < EXCHANGE_COUNT; total += exchangesPerConnection) {
-            Framer framer = new DetectingFramer(monitor);
+            Framer framer = new DetectingFramer(monitor.observeConnection(LinkKind.SERVICE, LinkFixture.STORE));
             if (!startup.isEmpty()) {
                 framer.readClientData(encodeText(startup));
                 framer.readServerData(replyData);

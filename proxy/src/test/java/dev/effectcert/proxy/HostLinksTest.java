@@ -10,6 +10,7 @@ import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Partition.Direction;
 import dev.effectcert.plan.Partition.Target;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.proxy.monitor.LinkMonitor;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -28,6 +29,7 @@ class HostLinksTest {
 
     private final LinkFixture fixture = new LinkFixture(Profiles.load("quick"), false);
     private final HostLinks links = fixture.proxy.openLinks(0);
+    private final LinkMonitor monitor = fixture.monitorLinks(links, HOST);
     private ServerSocket listener;
     private Socket client;
     private Socket server;
@@ -36,7 +38,6 @@ class HostLinksTest {
     void openConnection() throws IOException {
         listener = new ServerSocket(0, 50, NetUtil.LOCALHOST4);
         fixture.routes.put(LinkFixture.STORE, new Route.Local(listener.getLocalPort()));
-        links.startDelayMonitor(HOST);
         client = LinkFixture.connectLink(links, LinkFixture.SERVICE_PORT);
         server = listener.accept();
     }
@@ -53,12 +54,15 @@ class HostLinksTest {
     void shouldRecordTheWaitOfAHalfClosedClientUntilTheServerCloses() throws IOException {
         forwardText(client, server, "renew 12\n");
         client.shutdownOutput();
-        await().until(() -> !fixture.listEvents(ServiceDelayed.class).isEmpty());
+        await().until(() -> {
+            monitor.recordDueWaits();
+            return !fixture.listEvents(ServiceDelayed.class).isEmpty();
+        });
 
         server.shutdownOutput();
         assertThat(client.getInputStream().read()).isEqualTo(-1);
         List<ServiceDelayed> delays = fixture.listEvents(ServiceDelayed.class);
-        links.recordOpenWaits();
+        monitor.recordOpenWaits();
 
         assertThat(fixture.listEvents(ServiceDelayed.class))
                 .isEqualTo(delays)
@@ -71,14 +75,17 @@ class HostLinksTest {
         try (LinkFixture claiming = new LinkFixture(Profiles.load("quick"), true)) {
             claiming.routes.put(LinkFixture.STORE, new Route.Local(listener.getLocalPort()));
             HostLinks claimingLinks = claiming.proxy.openLinks(0);
-            claimingLinks.startDelayMonitor(HOST);
+            LinkMonitor claimingMonitor = claiming.monitorLinks(claimingLinks, HOST);
             try (Socket claimClient = LinkFixture.connectLink(claimingLinks, LinkFixture.CLAIM_PORT);
                     Socket claimServer = listener.accept();
                     Socket renewalClient = LinkFixture.connectLink(claimingLinks, LinkFixture.SERVICE_PORT);
                     Socket renewalServer = listener.accept()) {
                 forwardText(claimClient, claimServer, "claim 12\n");
                 forwardText(renewalClient, renewalServer, "renew 12\n");
-                await().until(() -> claiming.listEvents(ServiceDelayed.class).size() >= 2);
+                await().until(() -> {
+                    claimingMonitor.recordDueWaits();
+                    return claiming.listEvents(ServiceDelayed.class).size() >= 2;
+                });
 
                 assertThat(claiming.listEvents(ServiceDelayed.class))
                         .allMatch(delay -> delay.request().equals("bytes renew"));

@@ -2,6 +2,7 @@ package dev.effectcert.proxy;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.protocol.EnvironmentVariables;
@@ -11,10 +12,12 @@ import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.proxy.monitor.LinkMonitor;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import io.netty.util.NetUtil;
 import io.vertx.core.Vertx;
@@ -27,6 +30,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A link proxy for an engine with one service, and the events that are recorded around it. */
 public final class LinkFixture implements Recorder, AutoCloseable {
@@ -35,20 +39,30 @@ public final class LinkFixture implements Recorder, AutoCloseable {
     public static final LinkTarget STORE = new LinkTarget.Service("store");
 
     private static final Vertx VERTX = VertxRuntime.createVertx(2);
-    private static final Credentials CREDENTIALS = Credentials.generateRandom();
+    static final Credentials CREDENTIALS = Credentials.generateRandom();
 
     public final Map<LinkTarget, Route> routes = new ConcurrentHashMap<>();
     public final Queue<Event> events = new ConcurrentLinkedQueue<>();
     public final Plan plan;
     public final LinkProxy proxy;
+    /** Added to the recorder's time. */
+    final AtomicLong clockOffsetNs = new AtomicLong();
+
+    private final PortReservation tunnelPort = PortReservation.reserve();
     private final JsonClient client;
     private final JsonServer server;
 
     public LinkFixture(Profile profile, boolean claimLink, Capability... capabilities) {
-        this(profile, claimLink, CREDENTIALS, capabilities);
+        this(profile, claimLink, CREDENTIALS, ConnectionBudget.PROCESS, Duration.ZERO, capabilities);
     }
 
-    LinkFixture(Profile profile, boolean claimLink, Credentials credentials, Capability... capabilities) {
+    LinkFixture(
+            Profile profile,
+            boolean claimLink,
+            Credentials credentials,
+            ConnectionBudget budget,
+            Duration outageTimeout,
+            Capability... capabilities) {
         Duration timeout = Duration.ofSeconds(2);
         plan = Plan.create(
                 1,
@@ -63,8 +77,14 @@ public final class LinkFixture implements Recorder, AutoCloseable {
                         new HostSpec(List.of("host"), Map.of(), 4, timeout),
                         List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), claimLink, timeout))));
         client = new JsonClient(VERTX, credentials);
-        server = new JsonServer(VERTX, credentials, Address.ofLoopback(0));
-        proxy = new LinkProxy(plan, "run-1", routes::get, client, this);
+        server = new JsonServer(VERTX, credentials, getTunnelAddress());
+        proxy = new LinkProxy(
+                new LinkSettings(plan.getManifest(), profile.hosts(), plan.getStallThreshold(), outageTimeout),
+                "run-1",
+                routes::get,
+                client,
+                this,
+                budget);
     }
 
     public static Socket connectLink(HostLinks links, String portVariable) throws IOException {
@@ -73,6 +93,17 @@ public final class LinkFixture implements Recorder, AutoCloseable {
         socket.setSoTimeout(20_000);
         socket.setTcpNoDelay(true);
         return socket;
+    }
+
+    LinkMonitor monitorLinks(HostLinks links, Sender sender) {
+        LinkMonitor monitor =
+                new LinkMonitor(sender, this, plan.getServiceDelayThreshold(), plan.getStallThreshold(), () -> {});
+        links.setObserver(monitor);
+        return monitor;
+    }
+
+    Address getTunnelAddress() {
+        return Address.ofLoopback(tunnelPort.getPort());
     }
 
     Route startTunnel() {
@@ -100,7 +131,7 @@ public final class LinkFixture implements Recorder, AutoCloseable {
 
     @Override
     public long getTimeNs() {
-        return System.nanoTime();
+        return System.nanoTime() + clockOffsetNs.get();
     }
 
     @Override
@@ -108,5 +139,6 @@ public final class LinkFixture implements Recorder, AutoCloseable {
         proxy.close();
         client.close();
         server.close();
+        tunnelPort.close();
     }
 }

@@ -43,7 +43,7 @@ class LinkProxyBenchmark {
             int[] ports = IntStream.range(0, HOST_COUNT)
                     .map(host -> {
                         HostLinks links = fixture.proxy.openLinks(host);
-                        links.startDelayMonitor(new Sender(host, 0));
+                        fixture.monitorLinks(links, new Sender(host, 0));
                         return Integer.parseInt(links.getEnvironment().get(LinkFixture.SERVICE_PORT));
                     })
                     .toArray();

@@ -305,7 +305,8 @@ class LinkProxyTest {
 
     @Test
     void shouldRefuseATunnelWithOtherCredentialsOrToAnUnknownTarget() {
-        try (LinkFixture otherLab = new LinkFixture(PROFILE, false, Credentials.generateRandom())) {
+        try (LinkFixture otherLab = new LinkFixture(
+                PROFILE, false, Credentials.generateRandom(), ConnectionBudget.PROCESS, Duration.ZERO)) {
             otherLab.routes.put(STORE, tunnel);
             HostLinks otherLinks = otherLab.proxy.openLinks(0);
             assertThat(otherLinks.getEnvironment()).containsOnlyKeys(SERVICE_PORT);

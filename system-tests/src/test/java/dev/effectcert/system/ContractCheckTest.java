@@ -63,6 +63,23 @@ class ContractCheckTest {
                 .contains("FAILED   health", "exited with code 9", "answer 42", "skipped  start (needs health)");
     }
 
+    @Test
+    void shouldNameAHostThatBypassesTheProxy() throws Exception {
+        Files.copy(
+                CommandProcess.LAUNCHER.resolveSibling("engines/python-example/engine.py"),
+                directory.resolve("engine.py"));
+        Files.writeString(directory.resolve("engine.yaml"), """
+                name: bypass
+                guarantee: exactly-once
+                timings: {takeoverTimeout: 2s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 3s}
+                host: {command: [bash, -c, "exec 9<>/dev/tcp/127.0.0.1/$(cat port); exec python3 engine.py host"]}
+                services:
+                  - {name: store, command: [bash, -c, "printenv EFFECTCERT_PORT >port; exec python3 engine.py store"], claimLink: true}
+                """);
+
+        assertThat(runFailingCheck("engine.yaml")).contains("FAILED   links", "host 0 bypasses the link proxy");
+    }
+
     private String runFailingCheck(String engine) throws Exception {
         // A failed check keeps its temporary directory.
         List<String> command = List.of(

@@ -2,6 +2,7 @@ package dev.effectcert.agent.api;
 
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.transport.Address;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 
@@ -13,6 +14,7 @@ import java.util.Objects;
  * @param tokenKey the secret key of the run's step tokens
  * @param shards the replicas of each witness shard
  * @param agents every agent of the run by index, this one included
+ * @param outageTimeout how long another agent may be unreachable before this one fails the run
  */
 public record Assignment(
         RunDescription run,
@@ -21,7 +23,8 @@ public record Assignment(
         String buildDirectory,
         String tokenKey,
         List<List<Address>> shards,
-        List<Address> agents) {
+        List<Address> agents,
+        Duration outageTimeout) {
 
     public Assignment {
         if (agents.size() != run.agentCount() || shards.size() != run.shardCount()) {

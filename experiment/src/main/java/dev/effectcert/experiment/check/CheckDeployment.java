@@ -25,6 +25,7 @@ import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class CheckDeployment implements AutoCloseable {
                 (eventLoop, _) -> log.openWriter(eventLoop));
         context = new RunContext(share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx);
         deployment = context.createMainDeployment(directory, Sandbox.UNCONFINED);
-        proxy = context.openProxy(deployment, new JsonClient(vertx, credentials));
+        proxy = context.openProxy(deployment, new JsonClient(vertx, credentials), Duration.ZERO);
     }
 
     RunContext getContext() {
@@ -68,6 +69,12 @@ final class CheckDeployment implements AutoCloseable {
 
     void startServices() {
         deployment.startServices();
+    }
+
+    void checkLinks() {
+        deployment.findProxyBypass().ifPresent(description -> {
+            throw new ContractViolationException(description);
+        });
     }
 
     void startHosts() {

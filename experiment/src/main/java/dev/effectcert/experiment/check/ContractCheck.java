@@ -61,6 +61,7 @@ public final class ContractCheck {
         runPart("effects", "start", workflows::checkEffects);
         runPart("effect-ids", "effects", workflows::checkEffectIds);
         runPart("status", "effects", workflows::checkStatus);
+        runPart("links", "status", deployment::checkLinks);
         runPart("idempotent-start", "status", workflows::checkIdempotentStart);
         runPart("retry", "status", steps::checkRetry);
         runPart("awaits-dispatch", "status", dispatches::checkAwaitsDispatch);

@@ -97,6 +97,11 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
                 .findFirst();
     }
 
+    /** Describes an open connection from a host to a service that does not pass through the proxy, if there is one. */
+    public Optional<String> findProxyBypass() {
+        return ProxyBypasses.findBypass(getHosts(), services);
+    }
+
     public int countReadyHosts() {
         return (int) hosts.values().stream().filter(Host::isReady).count();
     }

@@ -15,6 +15,7 @@ import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.transport.JsonClient;
 import io.vertx.core.Vertx;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -32,9 +33,10 @@ public record RunContext(RunShare share, Plan plan, Gateway gateway, TaskScope t
                 new RemoteRoutes(share, plan.getGroups()));
     }
 
-    public LinkProxy openProxy(Deployment mainDeployment, JsonClient tunnelClient) {
+    public LinkProxy openProxy(Deployment mainDeployment, JsonClient tunnelClient, Duration outageTimeout) {
         return new LinkProxy(
-                new LinkSettings(plan.getManifest(), plan.getProfile().hosts(), plan.getStallThreshold()),
+                new LinkSettings(
+                        plan.getManifest(), plan.getProfile().hosts(), plan.getStallThreshold(), outageTimeout),
                 share.run().runId(),
                 mainDeployment,
                 tunnelClient,

@@ -2,7 +2,9 @@ package dev.effectcert.supervisor.engine;
 
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.task.Waits;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -65,6 +67,10 @@ public final class Incarnation {
 
     public int getNumber() {
         return number;
+    }
+
+    public List<Path> listProcessDirectories() {
+        return process.listProcessDirectories();
     }
 
     ProcessGroup getProcess() {

@@ -32,7 +32,9 @@ public final class ProgramLog {
                 new EngineCommand("", command.image(), command.command(), command.environment(), Map.of()))) {
             return;
         }
-        for (Path link : process.listExecutableLinks()) {
+        for (Path processDirectory : process.listProcessDirectories()) {
+            // This link opens the file even from another mount namespace.
+            Path link = processDirectory.resolve("exe");
             try {
                 Path file = Files.readSymbolicLink(link);
                 Path path = file.startsWith(buildDirectory) ? buildDirectory.relativize(file) : file;

@@ -81,10 +81,10 @@ public final class ProcessGroup implements AutoCloseable {
         return leaderPid;
     }
 
-    /** Returns /proc/PID/exe of each member. */
-    public List<Path> listExecutableLinks() {
+    /** Returns the directory in /proc of each process in the group. */
+    public List<Path> listProcessDirectories() {
         return findMembers().stream()
-                .map(member -> Path.of("/proc/" + member.pid() + "/exe"))
+                .map(member -> Path.of("/proc/" + member.pid()))
                 .toList();
     }
 

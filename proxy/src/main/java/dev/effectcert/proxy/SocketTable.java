@@ -1,0 +1,92 @@
+package dev.effectcert.proxy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A snapshot of the TCP sockets of one network namespace, which shows connections that do not pass through the proxy.
+ * A process is given by its directory in /proc.
+ */
+public final class SocketTable {
+    /** The local address, the remote address, the state, five other fields and the inode. */
+    private static final Pattern ROW =
+            Pattern.compile("\\s*\\d+: \\w+:(\\w+) \\w+:(\\w+) (01|0A)(?:\\s+\\S+){5}\\s+(\\d+)");
+
+    private static final String LISTENING_STATE = "0A";
+
+    private final Map<String, Integer> listeningPortsBySocket = new HashMap<>();
+    private final Map<String, Integer> remotePortsBySocket = new HashMap<>();
+
+    private SocketTable() {}
+
+    /** Reads the table of the namespace of {@code processDirectory}. It is empty if that process has exited. */
+    public static SocketTable readNamespace(Path processDirectory) {
+        SocketTable table = new SocketTable();
+        for (String name : List.of("net/tcp", "net/tcp6")) {
+            try {
+                Files.readAllLines(processDirectory.resolve(name)).forEach(table::addRow);
+            } catch (IOException _) {
+                // The process has exited, or the kernel has no IPv6.
+            }
+        }
+        return table;
+    }
+
+    public Set<Integer> findListeningPorts(List<Path> processDirectories) {
+        return findPorts(listeningPortsBySocket, processDirectories);
+    }
+
+    /** Returns the ports at the other ends of the established connections of the processes. */
+    public Set<Integer> findRemotePorts(List<Path> processDirectories) {
+        return findPorts(remotePortsBySocket, processDirectories);
+    }
+
+    private void addRow(String line) {
+        Matcher row = ROW.matcher(line);
+        if (row.lookingAt()) {
+            String socket = "socket:[" + row.group(4) + "]";
+            if (row.group(3).equals(LISTENING_STATE)) {
+                listeningPortsBySocket.put(socket, HexFormat.fromHexDigits(row.group(1)));
+            } else {
+                remotePortsBySocket.put(socket, HexFormat.fromHexDigits(row.group(2)));
+            }
+        }
+    }
+
+    private static Set<Integer> findPorts(Map<String, Integer> portsBySocket, List<Path> processDirectories) {
+        Set<Integer> ports = new TreeSet<>();
+        for (Path process : processDirectories) {
+            try (Stream<Path> descriptors = Files.list(process.resolve("fd"))) {
+                descriptors
+                        .map(SocketTable::readTarget)
+                        .map(portsBySocket::get)
+                        .filter(Objects::nonNull)
+                        .forEach(ports::add);
+            } catch (IOException | UncheckedIOException _) {
+                // The process has exited.
+            }
+        }
+        return ports;
+    }
+
+    private static String readTarget(Path descriptor) {
+        try {
+            return Files.readSymbolicLink(descriptor).toString();
+        } catch (IOException _) {
+            // The descriptor has been closed.
+            return "";
+        }
+    }
+}
