@@ -121,7 +121,7 @@ final class RunWorker {
                 build.buildDigest(),
                 spec.submission().seed(),
                 build.manifest(),
-                lab.store().getProfile(spec.profileDigest()),
+                RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest())),
                 agents.size(),
                 allocation.laneCount(),
                 config.shards().size());

@@ -1,5 +1,6 @@
 package dev.effectcert.lab.queue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.ScratchDirectory;
@@ -7,8 +8,11 @@ import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.migration.Version1Migration;
 import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +24,16 @@ public record RunPlans(RunStore store, ArchiveStore archives, ScratchDirectory s
         RejectedRunException(InvalidInputException cause) {
             super("the lab was upgraded, and no longer accepts this run: " + cause.getMessage(), cause);
         }
+    }
+
+    /** Gives a built-in profile that an older version stored the settings that have been added since, so that it still certifies. */
+    public static Profile upgradeProfile(Profile stored) {
+        if (!Profiles.isBuiltIn(stored.name())) {
+            return stored;
+        }
+        ObjectNode settings = Json.MAPPER.valueToTree(Profiles.load(stored.name()));
+        settings.setAll(Json.MAPPER.<ObjectNode>valueToTree(stored));
+        return Json.MAPPER.convertValue(settings, Profile.class);
     }
 
     /** A registered run without an archived schedule was registered by harness 0.1.0. */

@@ -3,6 +3,7 @@ package dev.effectcert.lab.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
@@ -97,6 +98,16 @@ class StoresTest extends RegistryFixture {
         assertThat(runs.getRun("run").getState()).isEqualTo(RunState.CANCELLED);
         assertThat(runs.getRun("run").rejection()).isEqualTo("cause");
         assertThat(runs.listUnfinishedRuns()).isEmpty();
+    }
+
+    @Test
+    void shouldAddNewSettingsToBuiltInProfileOfQueuedRun() {
+        Profile current = Profiles.load(Profiles.CERTIFICATION);
+        Profile stored = Json.MAPPER.convertValue(
+                Json.MAPPER.<ObjectNode>valueToTree(current).without("experiments"), Profile.class);
+
+        assertThat(RunPlans.upgradeProfile(runs.getProfile(runs.addProfile(stored))))
+                .isEqualTo(current);
     }
 
     @Test
