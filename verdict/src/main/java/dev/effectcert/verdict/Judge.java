@@ -77,7 +77,7 @@ public final class Judge {
                 rows,
                 counts,
                 coverage,
-                null,
+                suite.getDetectionPower(),
                 LabStallCounter.countStalls(history),
                 listPrograms(history),
                 new Verdict.RunTimings(0, plan.getQuietWindow().toMillis(), 0));

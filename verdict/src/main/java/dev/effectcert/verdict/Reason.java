@@ -19,7 +19,7 @@ public enum Reason {
     UNJUSTIFIED_REPEAT(
             UNMET,
             "A step ran again although it was settled, or although no execution of it had been lost.",
-            "Make claims and recovery atomic, renew the lease until the step is recorded, and never claim a complete step. If the engine runs a slow step again by design, declare timings.stepTimeout."),
+            "Make claims and recovery atomic, renew the lease until the step is recorded, and never claim a complete step."),
     UNSTABLE_LOGICAL_ID(
             UNMET, "A step had more than one logicalId.", "Derive logicalId from the workflow and the step alone."),
     SHARED_LOGICAL_ID(
@@ -64,7 +64,7 @@ public enum Reason {
 
     REPEAT_DURING_LAB_NOISE(
             RUNNER_BLOCKED,
-            "A step ran again, and a stall or an ambiguous hold of the lab may have cost an execution its step.",
+            "A step ran again, and a stall or a late ack of the lab may have cost an execution its step.",
             "Run again with the same seed, on a machine with more idle cores."),
     EXPERIMENT_DISTURBED(
             RUNNER_BLOCKED, "The harness stalled during every attempt at an experiment.", Advice.RUN_AGAIN),
@@ -173,7 +173,7 @@ public enum Reason {
     UNDETERMINED_REPEAT(
             UNOBSERVABLE,
             "A step ran again, and the evidence shows neither a lost execution nor that there was none.",
-            "Look in the engine's logs for an expired lease. If its renewals were only late, lengthen it and takeoverTimeout."),
+            "Remove the doubt that the finding names: lengthen a lease whose renewals were late, and declare as takeoverTimeout the lease less its renewal interval."),
     LOW_DETECTION_POWER(
             UNOBSERVABLE,
             "More than 5% of the synthetic duplicates of one kind would have passed.",

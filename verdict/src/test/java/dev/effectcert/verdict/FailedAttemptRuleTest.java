@@ -5,12 +5,13 @@ import static dev.effectcert.plan.Partition.Target.WITNESS;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
+import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
+import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
-import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FailedAttemptRuleTest {
     @ParameterizedTest
     @CsvSource({
-        "LATE, 1500, 979, UNJUSTIFIED_REPEAT",
+        "LATE, 1500, 734, UNJUSTIFIED_REPEAT",
+        "LATE, 1500, 979, UNDETERMINED_REPEAT",
+        "LATE, 900, 2100, REPEAT_DURING_LAB_NOISE",
         "LATE, 1500, 990, AVOIDABLE_REPEAT",
         "WITHHELD, 1500, 1100, AVOIDABLE_REPEAT",
         "CONNECTION_CLOSED, 60, 50, AVOIDABLE_REPEAT",
@@ -36,11 +39,11 @@ class FailedAttemptRuleTest {
 
     @Test
     void shouldExplainARepeatByAnAckThatTheSenderCouldNotRead() {
-        scriptRepeat(1100).stallHost(A, 11, 1050).assertRepeat(AVOIDABLE_REPEAT);
+        scriptRepeat(1100).stallHost(A, 11, 1050).assertRepeat(UNDETERMINED_REPEAT);
         scriptRepeat(1100).partitionHost(A, WITNESS, 11, 1050).assertRepeat(AVOIDABLE_REPEAT);
-        scriptRepeat(1100).addEvent(1050, new AgentStalled(1_000_000_000)).assertRepeat(AVOIDABLE_REPEAT);
+        scriptRepeat(1100).stallAgent(50, 1050).assertRepeat(REPEAT_DURING_LAB_NOISE);
         scriptRepeat(1100).partitionHost(A, WITNESS, 11, 100).assertRepeat(UNJUSTIFIED_REPEAT);
-        scriptRepeat(900).partitionHost(A, WITNESS, 11, 1050).assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptRepeat(700).partitionHost(A, WITNESS, 11, 1050).assertRepeat(UNJUSTIFIED_REPEAT);
         scriptRepeat(4000).partitionHost(A, WITNESS, 1200, 3900).assertRepeat(UNJUSTIFIED_REPEAT);
     }
 

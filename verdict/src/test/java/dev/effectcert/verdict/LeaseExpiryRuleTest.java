@@ -7,16 +7,18 @@ import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.C;
 import static dev.effectcert.verdict.History.SEAL_MS;
 import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
+import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
+import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
-import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,9 +32,13 @@ class LeaseExpiryRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1959, UNJUSTIFIED_REPEAT", "1960, EXPLAINED_REPEAT"})
+    @CsvSource({"980, UNJUSTIFIED_REPEAT", "1959, UNDETERMINED_REPEAT", "1960, EXPLAINED_REPEAT"})
     void shouldExplainATakeoverDuringAPartitionOnlyOnceTheLeaseHasExpired(long repeatMs, Reason expected) {
-        scriptRepeat(repeatMs).partitionHost(A, SERVICES, 11, 3000).assertRepeat(expected);
+        scriptStep()
+                .partitionHost(A, SERVICES, 11, 3000)
+                .sendEffect(B, "second", repeatMs)
+                .sendEffect(A, "first", 3010)
+                .assertRepeat(expected);
     }
 
     @Test
@@ -49,13 +55,13 @@ class LeaseExpiryRuleTest {
         var script = scriptRepeat(4000).delayService(A, "renew", 1500, 1900, 250);
         script.assertRepeat(UNJUSTIFIED_REPEAT);
         script.stallHost(A, 1600, 2200).delayService(A, "poll", 1500, 2200, 250).assertRepeat(UNDETERMINED_REPEAT);
-        script.delayService(A, "renew", 2500, 2780, 250).assertRepeat(EXPLAINED_REPEAT);
+        script.delayService(A, "renew", 2200, 3900, 250).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test
     void shouldNotSumInterruptionsThatAreLeasesApart() {
         var script = scriptRepeat(9900);
-        for (long startMs = 100; startMs < 9000; startMs += 2500) {
+        for (long startMs = 600; startMs < 9000; startMs += 2500) {
             script.delayService(A, "renew", startMs, startMs + 400, 400);
         }
         script.assertRepeat(UNJUSTIFIED_REPEAT);
@@ -68,7 +74,7 @@ class LeaseExpiryRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, EXPLAINED_REPEAT", "3000, UNDETERMINED_REPEAT", "6000, UNJUSTIFIED_REPEAT"})
+    @CsvSource({"0, UNDETERMINED_REPEAT", "3000, UNDETERMINED_REPEAT", "6000, UNJUSTIFIED_REPEAT"})
     void shouldNotCountTheWaitsOfARequestThatAlsoWaitsInTheQuietWindow(long quietWaitMs, Reason expected) {
         scriptRepeat(2500)
                 .delayService(A, "poll", 0, 2500, 2500)
@@ -84,9 +90,77 @@ class LeaseExpiryRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"249, UNDETERMINED_REPEAT", "250, EXPLAINED_REPEAT"})
-    void shouldProveAnExpiryOnlyByWaitsThatCanDelayARenewalEnough(long longestWaitMs, Reason expected) {
-        scriptRepeat(2500).delayService(A, "renew", 0, 2500, longestWaitMs).assertRepeat(expected);
+    @CsvSource({
+        "renew, 2000, EXPLAINED_REPEAT",
+        "renew, 1999, UNDETERMINED_REPEAT",
+        "unprofiled, 2500, UNDETERMINED_REPEAT",
+        "bytes renew, 2500, UNDETERMINED_REPEAT"
+    })
+    void shouldProveASlowStoreOnlyByAWholeLeaseOfAFramedAndPromptRequest(
+            String shape, long longestWaitMs, Reason expected) {
+        scriptRepeat(2600)
+                .profileRequests(List.of("renew", "bytes renew"), List.of())
+                .delayService(A, shape, 0, 2500, longestWaitMs)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldNotProveASlowStoreByAWaitThatAStalledAgentMeasured() {
+        scriptRepeat(2600)
+                .profileRequests(List.of("renew"), List.of())
+                .delayService(A, "renew", 0, 2500, 2500)
+                .stallAgent(1500, 2500)
+                .assertRepeat(REPEAT_DURING_LAB_NOISE);
+    }
+
+    @Test
+    void shouldIgnoreARequestThatWaitedInTwoControlsAndWasPromptInNone() {
+        var script = scriptRepeat(2600).delayService(A, "watch", 0, 2500, 2500);
+        script.profileRequests(List.of(), List.of("watch")).assertRepeat(UNDETERMINED_REPEAT);
+        script.profileRequests(List.of(), List.of("watch")).assertRepeat(UNJUSTIFIED_REPEAT);
+        script.profileRequests(List.of("watch"), List.of()).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldNotRuleOutAnExpiryIfServiceLatencyWasNotMeasured() {
+        var script = scriptRepeat(1960);
+        script.history.removeEvents(ServiceLatencyMonitored.class, _ -> true);
+        script.assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainAWorkflowLeaseThatASlowStoreExpiredInMidStep() {
+        scriptRepeat(50)
+                .profileRequests(List.of("renew"), List.of())
+                .delayService(A, "renew", -2000, 5, 2005)
+                .assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-10", "3200", "3900"})
+    void shouldNotExplainARerunAfterCompletionByABusyAgent(long hostStallEndMs) {
+        scriptStep()
+                .stallAgent(-2900, 4100)
+                .stallHost(B, -3000, hostStallEndMs)
+                .sendNeighbor(-1, A, 0)
+                .sendEffect(A, "first", 500)
+                .completeWorkflow(900)
+                .sendEffect(B, "second", 4000)
+                .assertRepeat(REPEAT_DURING_LAB_NOISE);
+    }
+
+    @Test
+    void shouldNotFailARerunThatNeedsBothAnUnprovenLossAndASlowStart() {
+        scriptRepeat(4000)
+                .delayService(A, "renew", -3000, 800, 200)
+                .completeWorkflow(900)
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1400, UNJUSTIFIED_REPEAT", "2959, UNDETERMINED_REPEAT", "2960, EXPLAINED_REPEAT"})
+    void shouldExplainALaterRepeatOnlyByAHoldOfAWholeLease(long endMs, Reason expected) {
+        scriptRepeat(4000).injectFault(PAUSE, A, 1000, endMs).assertRepeat(expected);
     }
 
     @Test
@@ -95,21 +169,9 @@ class LeaseExpiryRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1959, UNJUSTIFIED_REPEAT", "1960, UNDETERMINED_REPEAT"})
-    void shouldNotRuleOutAnExpiryIfServiceLatencyWasNotMeasured(long repeatMs, Reason expected) {
-        var script = scriptRepeat(repeatMs);
-        script.history.removeEvents(ServiceLatencyMonitored.class, _ -> true);
-        script.assertRepeat(expected);
-    }
-
-    @Test
-    void shouldExplainAWorkflowLeaseThatASlowStoreExpiredInMidStep() {
-        scriptRepeat(50).delayService(A, "renew", -2000, 5, 1300).assertRepeat(EXPLAINED_REPEAT);
-    }
-
-    @ParameterizedTest
     @CsvSource({
-        "-5000, -5, EXPLAINED_REPEAT",
+        "-5000, 5, EXPLAINED_REPEAT",
+        "-5000, -5, UNDETERMINED_REPEAT",
         "-5000, -900, UNDETERMINED_REPEAT",
         "-5000, -2000, UNJUSTIFIED_REPEAT",
         "-1500, -5, UNDETERMINED_REPEAT",
@@ -137,38 +199,15 @@ class LeaseExpiryRuleTest {
     @Test
     void shouldExplainAStepThatBecameClaimableWhileItsOwnersPauseWasBeingApplied() {
         Supplier<StepScript> pausedOwner = () -> scriptStep()
-                .delayService(A, "renew", -3000, -100, 2900)
-                .injectFault(PAUSE, A, -13, 1500)
-                .sendEffect(B, "second", 550)
-                .sendEffect(A, "first", 1510);
+                .injectFault(PAUSE, A, -100, 3000)
+                .sendEffect(B, "second", 1900)
+                .sendEffect(A, "first", 3010);
         pausedOwner.get().sendNeighbor(-1, A, 0).assertRepeat(EXPLAINED_REPEAT);
-        pausedOwner.get().sendNeighbor(-1, B, 0).assertRepeat(UNJUSTIFIED_REPEAT);
+        pausedOwner.get().sendNeighbor(-1, B, 0).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @ParameterizedTest
-    @CsvSource({"-10, UNDETERMINED_REPEAT", "3200, UNDETERMINED_REPEAT", "3900, EXPLAINED_REPEAT"})
-    void shouldNotExplainARerunAfterCompletionByABusyAgent(long hostStallEndMs, Reason expected) {
-        scriptStep()
-                .addEvent(4100, new AgentStalled(7_000_000_000L))
-                .stallHost(B, -3000, hostStallEndMs)
-                .sendNeighbor(-1, A, 0)
-                .sendEffect(A, "first", 500)
-                .completeWorkflow(900)
-                .sendEffect(B, "second", 4000)
-                .assertRepeat(expected);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"200, 1800, UNDETERMINED_REPEAT", "200, 1900, UNJUSTIFIED_REPEAT", "400, 1900, UNDETERMINED_REPEAT"})
-    void shouldFailARerunThatNeedsBothAnUnprovenLossAndASlowStart(long longestWaitMs, long rerunMs, Reason expected) {
-        scriptRepeat(rerunMs)
-                .delayService(A, "renew", -3000, 800, longestWaitMs)
-                .completeWorkflow(900)
-                .assertRepeat(expected);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, UNDETERMINED_REPEAT", "1000, UNJUSTIFIED_REPEAT"})
+    @CsvSource({"0, UNDETERMINED_REPEAT", "1700, UNJUSTIFIED_REPEAT"})
     void shouldNotFailAGrantWhoseReplyCameLongAfterCompletion(long pollStartMs, Reason expected) {
         scriptStep()
                 .delayService(C, "poll", SEAL_MS - 6001, SEAL_MS - 1, 6000)
@@ -209,10 +248,11 @@ class LeaseExpiryRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, EXPLAINED_REPEAT", "false, UNJUSTIFIED_REPEAT"})
-    void shouldExplainARepeatByAWinningReplyThatTheHarnessHeld(boolean won, Reason expected) {
-        scriptScenario()
-                .claimStep(A, won, 0, 4000)
+    @CsvSource({"true, 0, EXPLAINED_REPEAT", "true, -1, UNDETERMINED_REPEAT", "false, 0, UNJUSTIFIED_REPEAT"})
+    void shouldExplainARepeatByAWinningReplyThatTheHarnessHeld(boolean won, int race, Reason expected) {
+        var script = scriptScenario();
+        script.claimStep(A, won, 0, 4000)
+                .addEvent(0, new BarrierReleased(script.step, race, List.of(1), false))
                 .sendEffect(B, "second", 2100)
                 .completeWorkflow(2200)
                 .sendEffect(A, "first", 4010)

@@ -9,6 +9,7 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.C;
 import static dev.effectcert.verdict.History.RESTARTED_A;
+import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
 import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
@@ -40,7 +41,7 @@ class LossMatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"900, AVOIDABLE_REPEAT", "2100, UNDETERMINED_REPEAT"})
+    @CsvSource({"500, AVOIDABLE_REPEAT", "2100, UNDETERMINED_REPEAT"})
     void shouldNotProveALossOfAnExecutorThatThenStayedIdle(long lateMs, Reason expected) {
         scriptStep()
                 .injectFault(LOST_REPLY, C, 1, 5)
@@ -63,7 +64,7 @@ class LossMatcherTest {
 
     @Test
     void shouldNotCountALossAfterTheWorkflowWasReportedComplete() {
-        scriptRepeat(9000).crashServices(5000, 6000).assertRepeat(EXPLAINED_REPEAT);
+        scriptRepeat(9000).crashServices(5000, 6000).assertRepeat(AVOIDABLE_REPEAT);
         scriptRepeat(9000).crashServices(5000, 6000).completeWorkflow(100).assertRepeat(UNJUSTIFIED_REPEAT);
     }
 
@@ -94,7 +95,8 @@ class LossMatcherTest {
                 .sendEffect(A, "first", 10)
                 .injectFault(CRASH, A, 20, 2000)
                 .completeWorkflow(5000)
-                .sendEffect(B, "second", 5200);
+                .sendEffect(B, "second", 5200)
+                .sendNeighbor(1, B, 5210);
         lateRepeat.get().claimStep(B, true, 5010, 5100).assertRepeat(UNJUSTIFIED_REPEAT);
         lateRepeat.get().claimStep(B, false, 5010, 5100).assertRepeat(EXPLAINED_REPEAT);
         lateRepeat.get().claimStep(C, true, 5010, 5100).assertRepeat(EXPLAINED_REPEAT);
@@ -241,15 +243,15 @@ class LossMatcherTest {
     @CsvSource({"8100, EXPLAINED_REPEAT", "1900, UNJUSTIFIED_REPEAT"})
     void shouldProveALaterExpiryIfAnEarlierOneLeftTheExecutorIdle(long successorMs, Reason expected) {
         scriptStep()
-                .delayService(A, "renew", 1500, 2600, 400)
-                .delayService(A, "renew", 6000, 9000, 400)
+                .injectFault(PAUSE, A, 1500, 3600)
+                .injectFault(PAUSE, A, 6000, 9000)
                 .sendEffect(B, "second", successorMs)
                 .sendEffect(A, "first", 9010)
                 .assertRepeat(expected);
     }
 
     @ParameterizedTest
-    @CsvSource({"2100, UNDETERMINED_REPEAT", "900, UNJUSTIFIED_REPEAT"})
+    @CsvSource({"2100, UNDETERMINED_REPEAT", "700, UNJUSTIFIED_REPEAT"})
     void shouldNotRuleOutTheExpiryOfASuccessorThatTookOverAtOnce(long thirdMs, Reason expected) {
         scriptScenario()
                 .sendEffect(A, "first", 10)

@@ -13,7 +13,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Evidence in which a stream without an entry is missing. */
-record MemoryEvidence(RunDescription run, Map<StreamId, List<EvidenceRecord>> streams) implements EvidenceSource {
+record MemoryEvidence(RunDescription run, Plan plan, Map<StreamId, List<EvidenceRecord>> streams)
+        implements EvidenceSource {
+
+    MemoryEvidence(RunDescription run, Map<StreamId, List<EvidenceRecord>> streams) {
+        this(run, run.createPlan(), streams);
+    }
 
     static MemoryEvidence distributeRecords(RunDescription run, List<EvidenceRecord> records) {
         Map<StreamId, List<EvidenceRecord>> streams = new HashMap<>();
@@ -25,6 +30,10 @@ record MemoryEvidence(RunDescription run, Map<StreamId, List<EvidenceRecord>> st
         return new MemoryEvidence(run, streams);
     }
 
+    MemoryEvidence withPlan(Plan newPlan) {
+        return new MemoryEvidence(run, newPlan, streams);
+    }
+
     @Override
     public RunDescription getRun() {
         return run;
@@ -32,7 +41,7 @@ record MemoryEvidence(RunDescription run, Map<StreamId, List<EvidenceRecord>> st
 
     @Override
     public Plan getPlan() {
-        return run.createPlan();
+        return plan;
     }
 
     @Override

@@ -94,20 +94,20 @@ class MissingEffectClassifierTest {
 
     @Test
     void shouldExcuseAnAbandonedStepByAPauseOfAnotherHostOnlyAfterATimeout() {
-        abandonUntil(959).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
-        abandonUntil(960).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
-        abandonUntil(1000).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
-        abandonUntil(1005).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
+        abandonUntil(700).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        abandonUntil(1900).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
+        abandonUntil(2000).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
     }
 
     @Test
-    void shouldExcuseAnAbandonedStepByAStallThatHadAgedTheLease() {
+    void shouldBlockOnAnAbandonedStepAfterAStallThatMayHaveAgedTheLease() {
         var script = abandonUntil(20);
         var owner =
                 new Sender(script.history.plan.getWorkflowOfStep(script.step).host(), 1);
 
-        script.stallHost(owner, -1400, -10).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
-        script.stallHost(owner, -2000, -1400).assertReasons(NO_LOST_EFFECT);
+        script.stallHost(owner, -900, -10).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        script.stallHost(owner, -2000, -900).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
+        script.stallAgent(-2000, -10).assertReasons(NO_LOST_EFFECT, Reason.HARNESS_STALLED);
     }
 
     /** The previous step's effect arrives at time 0. */
@@ -154,7 +154,7 @@ class MissingEffectClassifierTest {
     void shouldBlockOnAnAbandonedStepWhoseLossIsOnlyPossible() {
         scriptStep()
                 .abandonStep(2500)
-                .injectFault(PAUSE, REMOTE, 1000, 1100)
+                .injectFault(PAUSE, REMOTE, 1000, 1040)
                 .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
         scriptStep()
                 .abandonStep(2500)

@@ -34,7 +34,7 @@ class OwnershipKindTest {
         pause.addEvent(landingMs + 2100, new GateEntered(pause.scenario().step(), rival, "successor"));
         assertThat(pause.history().judgeReasons()).containsEntry(PAUSE_RECOVERY, Reason.OWNERSHIP_IS_LEASE);
 
-        pause.addEvent(landingMs + 2000, new ConnectionClosed(owner, false));
+        pause.addEvent(landingMs + 2000, new ConnectionClosed(owner, false, false));
         assertThat(pause.history().judgeReasons()).doesNotContainKey(PAUSE_RECOVERY);
     }
 

@@ -19,13 +19,16 @@ import static dev.effectcert.verdict.Reason.CONTROL_RACE_MISSED;
 import static dev.effectcert.verdict.Reason.ENDLESS_REDELIVERY;
 import static dev.effectcert.verdict.Reason.ENGINE_NOT_STARTED;
 import static dev.effectcert.verdict.Reason.EVIDENCE_INCOMPLETE;
+import static dev.effectcert.verdict.Reason.EXECUTION_ID_REUSED;
 import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
 import static dev.effectcert.verdict.Reason.FAULT_LOG_MISMATCH;
+import static dev.effectcert.verdict.Reason.GATE_NOT_AWAITED;
 import static dev.effectcert.verdict.Reason.HARNESS_FAILED;
 import static dev.effectcert.verdict.Reason.HORIZON_EXCEEDED;
 import static dev.effectcert.verdict.Reason.INVALID_REQUEST;
 import static dev.effectcert.verdict.Reason.LOCKSTEP_BROKEN;
 import static dev.effectcert.verdict.Reason.LOST_EFFECT;
+import static dev.effectcert.verdict.Reason.LOW_DETECTION_POWER;
 import static dev.effectcert.verdict.Reason.NEVER_QUIET;
 import static dev.effectcert.verdict.Reason.NOTHING_DELIVERED;
 import static dev.effectcert.verdict.Reason.NOT_JUDGED;
@@ -39,6 +42,7 @@ import static dev.effectcert.verdict.Reason.RACE_OUTLASTED_LEASE;
 import static dev.effectcert.verdict.Reason.RECORDS_MISSING;
 import static dev.effectcert.verdict.Reason.RECOVERY_NOT_OBSERVED;
 import static dev.effectcert.verdict.Reason.REPEATED_EFFECT;
+import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
 import static dev.effectcert.verdict.Reason.RUN_ABANDONED;
 import static dev.effectcert.verdict.Reason.SATISFIED;
 import static dev.effectcert.verdict.Reason.SHARED_DELIVERY_ID;
@@ -46,6 +50,7 @@ import static dev.effectcert.verdict.Reason.SHARED_LOGICAL_ID;
 import static dev.effectcert.verdict.Reason.STREAM_DEFECTIVE;
 import static dev.effectcert.verdict.Reason.TOO_FEW_FAULT_HITS;
 import static dev.effectcert.verdict.Reason.TOO_FEW_RACES;
+import static dev.effectcert.verdict.Reason.UNDECLARED_TAKEOVER;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_LOSS;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
@@ -73,6 +78,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
@@ -114,7 +120,6 @@ class ReasonTest {
             mode = EnumSource.Mode.EXCLUDE,
             names = {
                 "SATISFIED",
-                "REPEAT_DURING_LAB_NOISE",
                 "LOW_DETECTION_POWER",
                 "OWNERSHIP_IS_CONNECTION",
                 "OWNERSHIP_IS_LEASE",
@@ -159,6 +164,7 @@ class ReasonTest {
                 History.create().scriptLoadStep().sendEffect(A, "first", 10).sendEffect(B, "second", 20).history;
             case UNJUSTIFIED_REPEAT -> repeatLoadStep(20);
             case UNDETERMINED_REPEAT -> repeatLoadStep(3000).removeEvents(ServiceLatencyMonitored.class, _ -> true);
+            case REPEAT_DURING_LAB_NOISE -> repeatLoadStep(3000).addEvents(2500, 0, new AgentStalled(2_000_000_000L));
             case UNSTABLE_LOGICAL_ID -> history.addEvents(0, 0, new ClaimEntered(stepCount - 1, 0, A, "other"));
             case SHARED_LOGICAL_ID -> replaceLastIds("step" + (stepCount - 2), "unique");
             case SHARED_DELIVERY_ID -> replaceLastIds("unique", "first" + (stepCount - 2));
@@ -224,7 +230,7 @@ class ReasonTest {
                                 result.sender(),
                                 result.won(),
                                 result.step() >= stepCount));
-            case RACE_OUTLASTED_LEASE -> repeatRacedStepsAfterStall();
+            case RACE_OUTLASTED_LEASE -> repeatRacedStepsAfterHold();
             case TOO_FEW_RACES -> history.removeEvents(Dispatched.class, _ -> true);
             case NEVER_QUIET ->
                 history.addEvents(QUIET_MS - 1, 0, new HostExited(A, 1, false))
@@ -247,7 +253,6 @@ class ReasonTest {
                         .history;
             case SCENARIO_NOT_STAGED -> history.removeEvents(ScenarioEnded.class, _ -> true);
             case SATISFIED,
-                    REPEAT_DURING_LAB_NOISE,
                     LOW_DETECTION_POWER,
                     OWNERSHIP_IS_CONNECTION,
                     OWNERSHIP_IS_LEASE,
@@ -307,13 +312,25 @@ class ReasonTest {
                 .removeEvents(WorkflowCompleted.class, _ -> true);
     }
 
-    private History repeatRacedStepsAfterStall() {
+    private History repeatRacedStepsAfterHold() {
         for (Race race : history.plan.getRaces()) {
             history.removeEvents(WorkflowCompleted.class, event -> event.workflow() == race.workflow())
                     .addEvents(
                             SETUP_MS + 3000,
                             race.group(),
-                            new AgentStalled(2_990_000_000L),
+                            new MessageHeld(
+                                    new Sender(
+                                            history.plan
+                                                            .getWorkflowOfStep(race.step())
+                                                            .host()
+                                                    ^ 1,
+                                            1),
+                                    "renew",
+                                    true,
+                                    true,
+                                    0,
+                                    false,
+                                    2_990_000_000L),
                             new PassingRun(history)
                                     .createAttempt(
                                             race.step(), new Sender(race.hosts().getLast(), 1), "second"),
@@ -364,7 +381,7 @@ class ReasonTest {
     @Test
     void shouldListAnExplainedRepeatUnderSingleEffectOnly() {
         Set<Requirement> requirements = new HashSet<>();
-        Judge.judgeEvidence(repeatRacedStepsAfterStall().toEvidence(), (requirement, finding) -> {
+        Judge.judgeEvidence(repeatRacedStepsAfterHold().toEvidence(), (requirement, finding) -> {
             if (finding.reason() == EXPLAINED_REPEAT) {
                 requirements.add(requirement);
             }

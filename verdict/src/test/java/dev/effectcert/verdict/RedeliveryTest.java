@@ -25,6 +25,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Scenario;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,13 +54,13 @@ class RedeliveryTest {
     }
 
     @Test
-    void shouldAllowResendsWhoseAcksMayNotHaveArrived() {
+    void shouldNotFailResendsWhoseAcksMayNotHaveArrived() {
         scriptEndlessResends().delayAck(A, AckOutcome.LATE, 0, 2000).assertReasons(BOUNDED_REDELIVERY);
         scriptEndlessResends()
                 .delayAck(A, AckOutcome.CONNECTION_CLOSED, 8000, 8001)
                 .assertReasons(BOUNDED_REDELIVERY);
-        scriptEndlessResends().stallHost(A, 8500, 9100).assertReasons(BOUNDED_REDELIVERY);
-        scriptEndlessResends().stallHost(A, 1200, 1800).assertReasons(BOUNDED_REDELIVERY);
+        scriptEndlessResends().stallHost(A, 8500, 9100).assertReasons(BOUNDED_REDELIVERY, HORIZON_EXCEEDED);
+        scriptEndlessResends().stallAgent(1200, 1800).assertReasons(BOUNDED_REDELIVERY, Reason.HARNESS_STALLED);
         scriptEndlessResends().stallHost(B, 0, 11_000).assertReasons(BOUNDED_REDELIVERY, ENDLESS_REDELIVERY);
     }
 
@@ -84,13 +85,13 @@ class RedeliveryTest {
     }
 
     @Test
-    void shouldNotCountALapseOfCanariesAsSilence() {
+    void shouldBlameTheLabForASilenceInALapseOfCanaries() {
         var script = scriptCompletedStep().sendEffect(A, "first", 9000);
         script.assertReasons(BOUNDED_REDELIVERY, HORIZON_EXCEEDED);
 
         // The next canary of this agent is in the quiet window.
         script.addEvent(1000, new CanaryPlanted(script.history.plan.getFirstCanaryStep(), 0, 2, 3))
-                .assertReasons(BOUNDED_REDELIVERY);
+                .assertReasons(BOUNDED_REDELIVERY, Reason.HARNESS_STALLED);
     }
 
     @Test
@@ -138,9 +139,10 @@ class RedeliveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"500, 14000, 0", "499, 14000, 1", "500, 14001, 1"})
+    @CsvSource({"8990, 14000, 0", "1999, 14000, 1", "8990, 14001, 1"})
     void shouldRestartTheSilenceAfterALongWaitForAService(long longestWaitMs, long resendMs, int findingCount) {
         var script = scriptCompletedStep()
+                .profileRequests(List.of("claim"), List.of())
                 .delayService(B, "claim", 10, 9000, longestWaitMs)
                 .sendEffect(B, "first", resendMs);
         assertThat(script.listFindings(BOUNDED_REDELIVERY)).hasSize(findingCount);

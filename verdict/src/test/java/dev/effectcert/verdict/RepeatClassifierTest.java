@@ -24,7 +24,6 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
-import dev.effectcert.plan.Partition;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,7 +105,7 @@ class RepeatClassifierTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1900, UNJUSTIFIED_REPEAT",
+        "700, UNJUSTIFIED_REPEAT",
         "1955, UNDETERMINED_REPEAT",
         "1965, UNDETERMINED_REPEAT",
         "2000, EXPLAINED_REPEAT"
@@ -114,7 +113,7 @@ class RepeatClassifierTest {
     void shouldJudgeAcrossAgentsOnlyWithinClockBounds(long repeatMs, Reason expected) {
         var script = scriptStep()
                 .sendEffect(A, "first", 10)
-                .partitionHost(A, Partition.Target.SERVICES, 11, 3000)
+                .injectFault(PAUSE, A, 11, 3000)
                 .sendEffect(REMOTE, "second", repeatMs);
         script.assertRepeat(expected);
         script.history.removeEvents(ClockMarker.class, _ -> true);
@@ -150,7 +149,8 @@ class RepeatClassifierTest {
                 .sendEffect(A, "first", 9010);
         assertThat(script.listFindings(SINGLE_EFFECT).getFirst().message())
                 .contains("effect 1 from host 1 (incarnation 1) and effect 2 from host 2")
-                .endsWith("in scenario slow-step, explained by: lease-expiry, exit.");
+                .endsWith(
+                        "in scenario slow-step, because host 0 (incarnation 1) lost its lease through a pause of 8980 ms, and host 1 (incarnation 1) lost the step through its exit.");
     }
 
     @Test

@@ -14,7 +14,6 @@ import static dev.effectcert.verdict.History.SEAL_MS;
 import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
 import static dev.effectcert.verdict.Reason.LOST_EFFECT;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
-import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
@@ -24,6 +23,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Capability;
@@ -58,8 +58,8 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50, EXPLAINED_REPEAT", "-2000, UNJUSTIFIED_REPEAT"})
-    void shouldExplainAnAgedHostLeaseDuringAPauseOnlyByAnOpenLongPoll(long pollEndMs, Reason expected) {
+    @CsvSource({"50, UNDETERMINED_REPEAT", "-2000, UNJUSTIFIED_REPEAT"})
+    void shouldSuspectAnAgedHostLeaseDuringAPauseOnlyByAnOpenLongPoll(long pollEndMs, Reason expected) {
         addLongPoll(scriptStep(), A, -3000, pollEndMs)
                 .injectFault(PAUSE, A, -2500, 4000)
                 .sendNeighbor(-1, B, 0)
@@ -78,17 +78,16 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 1400, EXPLAINED_REPEAT", "true, 900, UNJUSTIFIED_REPEAT", "false, 1400, UNJUSTIFIED_REPEAT"})
-    void shouldExplainAWorkflowLeaseThatWasPartlyUsedWhenItsStepBegan(
-            boolean ownerSentDependency, long repeatMs, Reason expected) {
+    @CsvSource({"1400, UNDETERMINED_REPEAT", "700, UNJUSTIFIED_REPEAT"})
+    void shouldNotFailAWorkflowLeaseThatWasPartlyUsedWhenItsStepBegan(long repeatMs, Reason expected) {
         scriptRepeat(repeatMs)
-                .sendNeighbor(-1, ownerSentDependency ? A : C, 0)
-                .partitionHost(A, SERVICES, 11, 5000)
+                .sendNeighbor(-1, A, 0)
+                .injectFault(PAUSE, A, 11, 5000)
                 .assertRepeat(expected);
     }
 
     @ParameterizedTest
-    @CsvSource({"-1500, UNDETERMINED_REPEAT", "-100, UNJUSTIFIED_REPEAT"})
+    @CsvSource({"-1500, EXPLAINED_REPEAT", "-1000, UNDETERMINED_REPEAT", "-100, UNJUSTIFIED_REPEAT"})
     void shouldNotRuleOutAClaimDuringAPartitionOfReplies(long partitionMs, Reason expected) {
         scriptStep()
                 .partitionHost(A, SERVICES, partitionMs, 5000)
@@ -111,7 +110,7 @@ class SimulatedCounterexamplesTest {
                 .delayAck(A, AckOutcome.CONNECTION_CLOSED, 10, 20)
                 .sendEffect(RESTARTED_A, "second", 3010);
         script.assertRepeat(EXPLAINED_REPEAT);
-        script.sendEffect(RESTARTED_A, "third", 3020).assertRepeat(UNJUSTIFIED_REPEAT);
+        script.sendEffect(RESTARTED_A, "third", 3020).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test
@@ -152,7 +151,7 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3400, EXPLAINED_REPEAT", "5000, UNDETERMINED_REPEAT"})
+    @CsvSource({"3400, AVOIDABLE_REPEAT", "5000, UNDETERMINED_REPEAT"})
     void shouldNotTakeARerunLongAfterCompletionForADisplacedOwner(long rerunMs, Reason expected) {
         scriptStep()
                 .crashServices(5, 3000)
@@ -189,8 +188,8 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2900, AVOIDABLE_REPEAT", "3100, UNJUSTIFIED_REPEAT"})
-    void shouldExplainAnAttemptThatAPartitionAndThenAStallHeld(long stallStartMs, Reason expected) {
+    @CsvSource({"2900, REPEAT_DURING_LAB_NOISE", "3100, UNJUSTIFIED_REPEAT"})
+    void shouldNotFailAnAttemptThatAPartitionAndThenAStallHeld(long stallStartMs, Reason expected) {
         scriptScenario()
                 .partitionHost(A, WITNESS, 5, 3000)
                 .holdAtGate(A, "first", 10, 10)
@@ -216,7 +215,7 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, EXPLAINED_REPEAT", "2400, UNJUSTIFIED_REPEAT"})
+    @CsvSource({"0, EXPLAINED_REPEAT", "2400, UNDETERMINED_REPEAT"})
     void shouldTimeTheLeaseOfAJoinFromItsLastDependency(long lastDependencyMs, Reason expected) {
         var history = History.create(
                 Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, Capability.PARALLEL_BRANCHES));
@@ -244,16 +243,17 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, UNDETERMINED_LOSS", "2000, LOST_EFFECT"})
-    void shouldNotRuleOutAClaimJustBeforeTheServicesWereRecordedReady(long readyMs, Reason expected) {
+    @CsvSource({"-100, true", "1500, false"})
+    void shouldAllowAClaimFromTheRestartOfTheServices(long restartMs, boolean isAllowed) {
         scriptAtMostOnce()
-                .crashServices(-3000, readyMs)
+                .crashServices(-3000, 2000)
+                .addEvent(restartMs, new ServiceStarting("store"))
                 .addEvent(3000, new HostReady(RESTARTED_A))
                 .holdAtGate(A, "first", 5, 6)
                 .injectFault(CRASH, A, 10, 3000)
                 .addEvent(20, new HostExited(A, 137, true))
                 .abandonStep(2500)
-                .assertReasons(NO_LOST_EFFECT, expected);
+                .assertReasons(NO_LOST_EFFECT, isAllowed ? new Reason[0] : new Reason[] {LOST_EFFECT});
     }
 
     @ParameterizedTest

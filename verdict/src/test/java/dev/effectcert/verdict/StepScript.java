@@ -19,7 +19,10 @@ import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -106,6 +109,29 @@ final class StepScript {
 
     StepScript stallHost(Sender sender, long startMs, long endMs) {
         return addEvent(endMs, new HostStalled(sender, TimeUnit.MILLISECONDS.toNanos(endMs - startMs)));
+    }
+
+    StepScript stallAgent(long startMs, long endMs) {
+        return addEvent(endMs, new AgentStalled(TimeUnit.MILLISECONDS.toNanos(endMs - startMs)));
+    }
+
+    /** Adds a fault-free control in which the services answered {@code promptShapes} at once. */
+    StepScript profileRequests(List<String> promptShapes, List<String> waitingShapes) {
+        return addEvent(History.SETUP_MS, new RequestsProfiled(History.C, 0, promptShapes, waitingShapes));
+    }
+
+    StepScript holdRequest(Sender sender, int blockedMessageCount, boolean connectionClosed, long startMs, long endMs) {
+        return addEvent(
+                        endMs,
+                        new MessageHeld(
+                                sender,
+                                "held",
+                                true,
+                                false,
+                                blockedMessageCount,
+                                connectionClosed,
+                                TimeUnit.MILLISECONDS.toNanos(endMs - startMs)))
+                .delayService(sender, "held", startMs, endMs + 1, endMs + 1 - startMs);
     }
 
     StepScript delayService(Sender sender, String request, long startMs, long endMs, long longestWaitMs) {

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict;
 
+import static dev.effectcert.plan.Fault.Kind.STOP;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.C;
@@ -28,8 +29,22 @@ class StepTimeoutRuleTest {
         Finding finding = repeatSlowStep(scriptScenario(), 3000).getRepeat();
 
         assertThat(finding.reason()).isEqualTo(UNJUSTIFIED_REPEAT);
-        assertThat(finding.message()).contains("timings.stepTimeout would permit this");
+        assertThat(finding.message()).contains("declare timings.stepTimeout");
         assertThat(scriptRepeat(3000).getRepeat().message()).doesNotContain("stepTimeout");
+        // The owner had left the body, and lost its completion write.
+        assertThat(scriptScenario()
+                        .holdAtGate(A, "first", 10, 9000)
+                        .sendEffect(A, "first", 9010)
+                        .sendEffect(B, "second", 9100)
+                        .getRepeat()
+                        .message())
+                .doesNotContain("stepTimeout");
+        assertThat(repeatSlowStep(scriptScenario(), 3000)
+                        .injectFault(STOP, A, 20, 12_000)
+                        .getRepeat()
+                        .message())
+                .doesNotContain("stepTimeout");
+        assertThat(UNJUSTIFIED_REPEAT.getAdvice()).doesNotContain("stepTimeout");
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import static dev.effectcert.verdict.History.C;
 import static dev.effectcert.verdict.History.REMOTE;
 import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
 import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
+import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
@@ -50,7 +51,7 @@ class StoreLinkRulesTest {
                 .addEvent(-9000, new ServiceReady("store"))
                 .addEvent(-5000, new ServiceExited("store", 1))
                 .addEvent(-4000, new ServiceReady("cache"));
-        script.assertRepeat(EXPLAINED_REPEAT);
+        script.assertRepeat(AVOIDABLE_REPEAT);
         script.addEvent(-3000, new ServiceReady("store")).assertRepeat(UNJUSTIFIED_REPEAT);
     }
 
@@ -72,15 +73,15 @@ class StoreLinkRulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, UNDETERMINED_REPEAT", "2, UNJUSTIFIED_REPEAT"})
-    void shouldNotRuleOutARerunInAnOutageWhoseAttemptWasReadLate(int rerunHost, Reason expected) {
+    @CsvSource({"0", "2"})
+    void shouldNotRuleOutARerunInAnOutageWhoseAttemptWasReadLate(int rerunHost) {
         var rerunner = new Sender(rerunHost, 1);
         scriptRepeat(9000)
                 .crashServices(20, 8900)
                 .addEvent(600, new HostExited(rerunner, 137, false))
                 .addEvent(4700, new AgentStalled(4_600_000_000L))
                 .sendEffect(rerunner, "third", 4700)
-                .assertRepeat(expected);
+                .assertRepeat(REPEAT_DURING_LAB_NOISE);
     }
 
     @Test
@@ -94,15 +95,15 @@ class StoreLinkRulesTest {
                 .sendEffect(A, "first", 10)
                 .partitionHost(A, SERVICES, 11, 400)
                 .sendEffect(A, "second", 1600)
-                .assertRepeat(UNJUSTIFIED_REPEAT);
+                .assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @ParameterizedTest
-    @CsvSource({"499, UNJUSTIFIED_REPEAT", "600, AVOIDABLE_REPEAT"})
-    void shouldExplainARerunOnlyByASingleLongWaitForTheStore(long longestWaitMs, Reason expected) {
+    @CsvSource({"11, UNDETERMINED_REPEAT", "600, UNJUSTIFIED_REPEAT"})
+    void shouldSuspectATimeoutOnlyOfAWaitThatTouchedTheCompletionWrite(long startMs, Reason expected) {
         scriptWithoutTakeover()
                 .sendEffect(A, "first", 10)
-                .delayService(A, "commit", 11, 1511, longestWaitMs)
+                .delayService(A, "commit", startMs, 1511, 600)
                 .sendEffect(A, "second", 1600)
                 .assertRepeat(expected);
     }

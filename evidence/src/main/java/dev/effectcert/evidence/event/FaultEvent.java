@@ -20,7 +20,7 @@ public sealed interface FaultEvent extends Event {
      */
     record FaultLanded(int fault, boolean anchorHeld) implements FaultEvent {}
 
-    /** Recorded once the targets are running, connected and healthy again. */
+    /** Recorded when a pause or a partition is undone, and otherwise once the targets are healthy again. */
     record FaultHealed(int fault) implements FaultEvent {}
 
     /** The fault did not land. This may follow {@link FaultStarted}, and then ends it. */

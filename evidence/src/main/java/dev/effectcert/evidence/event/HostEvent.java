@@ -71,9 +71,10 @@ public sealed interface HostEvent extends Event {
      * A service or a peer closed, reset or refused a connection of the host. Recorded before the host can see that. An
      * orderly end straight after a reply is not recorded.
      *
-     * @param requestPending whether a request on the connection was unanswered
+     * @param requestPending whether the connection was refused, or a framed request on it was unanswered
+     * @param dataUnanswered whether no reply had followed the host's last data in an unframed protocol
      */
-    record ConnectionClosed(Sender sender, boolean requestPending) implements HostEvent {}
+    record ConnectionClosed(Sender sender, boolean requestPending, boolean dataUnanswered) implements HostEvent {}
 
     /**
      * An experiment reset {@code connectionCount} connections of the host to services or peers, within the {@code

@@ -86,7 +86,7 @@ public final class LinkMonitor implements LinkObserver {
 
     void recordClosure(boolean isRequestPending) {
         if (!isStopped) {
-            recorder.recordEvent(new ConnectionClosed(sender, isRequestPending));
+            recorder.recordEvent(new ConnectionClosed(sender, isRequestPending, false));
         }
     }
 }

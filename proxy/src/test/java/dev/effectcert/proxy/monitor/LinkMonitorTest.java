@@ -85,9 +85,9 @@ class LinkMonitorTest {
 
         assertThat(recorder.events)
                 .containsExactly(
-                        new ConnectionClosed(HOST, true),
-                        new ConnectionClosed(HOST, true),
-                        new ConnectionClosed(HOST, false));
+                        new ConnectionClosed(HOST, true, false),
+                        new ConnectionClosed(HOST, true, false),
+                        new ConnectionClosed(HOST, false, false));
     }
 
     @Test

@@ -16,7 +16,6 @@ import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.result.FindingCollector;
 import dev.effectcert.verdict.result.ResultTable;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs every requirement's checker, and keeps the tallies that they share. The judging thread owns it. */
 public final class CheckerSuite {
@@ -40,6 +40,7 @@ public final class CheckerSuite {
     private final RaceProvenChecker races;
     private final List<Finding> quietViolations;
     private final MissingEffectClassifier missingEffects;
+    private Verdict.@Nullable DetectionPower detectionPower;
 
     public CheckerSuite(RunHistory history, ResultTable results) {
         this.history = history;
@@ -66,23 +67,18 @@ public final class CheckerSuite {
                 .filter(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL || workflow.branched())
                 .flatMapToInt(RunHistory::streamSteps)
                 .forEach(engineSteps::set);
-        int[] gatedSteps = engineSteps.stream().filter(plan::isGated).toArray();
+
         StepReader reader = new StepReader(
-                source,
-                history,
-                Stream.of(harnessSteps.stream(), IntStream.of(gatedSteps), engineSteps.stream())
-                        .flatMapToInt(Function.identity()),
-                batchRecordLimit);
+                source, history, IntStream.concat(harnessSteps.stream(), engineSteps.stream()), batchRecordLimit);
 
         reader.readSteps(harnessSteps.cardinality(), Function.identity(), controls::addStep);
         results.finishRow(Requirement.EVIDENCE_COMPLETE, new EvidenceCompleteChecker(history, controls)::checkRun);
 
-        // Only a gate shows who ran a body, and so whether the sender of an ungated step can be taken for its executor.
-        List<Boolean> relays = new ArrayList<>();
-        reader.readSteps(gatedSteps.length, RepeatClassifier::isRelayed, relays::add);
-        RepeatClassifier repeats = new RepeatClassifier(history, relays.contains(true));
-
+        RepeatClassifier repeats = new RepeatClassifier(history);
+        DetectionPowerChecker power = new DetectionPowerChecker(history, repeats);
+        detectionPower = power.getPower();
         Map<Requirement, Checker> checkers = createCheckers();
+        checkers.merge(Requirement.SINGLE_EFFECT, power, CompositeChecker::new);
         reader.readSteps(
                 engineSteps.cardinality(),
                 step -> new ClassifiedStep(step, repeats.classifyStep(step)),
@@ -136,6 +132,10 @@ public final class CheckerSuite {
                 effects.getAttemptCount(),
                 races.countProven(),
                 maxProvenWidth);
+    }
+
+    public Verdict.@Nullable DetectionPower getDetectionPower() {
+        return detectionPower;
     }
 
     public Coverage createCoverage() {

@@ -11,7 +11,6 @@ import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.RunLog;
@@ -71,10 +70,9 @@ record QuietWindow(RunHistory history) {
         return history.streams().getLastRequestNs(agent) < overdue.minNs()
                 && findUnreadyHost(agent, overdue).isEmpty()
                 && history.disturbances()
-                        .streamAll()
-                        .noneMatch(outage -> outage.kind() == Disturbance.Kind.SERVICE_OUTAGE
-                                && outage.agent() == agent
-                                && outage.period().overlapsRange(overdue));
+                        .streamServiceOutages()
+                        .noneMatch(outage ->
+                                outage.agent() == agent && outage.period().overlapsRange(overdue));
     }
 
     private Optional<String> findProblem(Recorded<Sealed> seal, boolean requiresHosts) {

@@ -37,8 +37,11 @@ final class ResendAnalysis {
     private final StepRecords step;
     private final Timings timings;
     private final long limitNs;
+    private final Predicate<Disturbance.Kind> isExcuse;
 
-    ResendAnalysis(RunHistory history, StepRecords step) {
+    /** Only a disturbance whose kind satisfies {@code isExcuse} can delay a resend. */
+    ResendAnalysis(RunHistory history, StepRecords step, Predicate<Disturbance.Kind> isExcuse) {
+        this.isExcuse = isExcuse;
         this.history = history;
         this.step = step;
         clocks = history.clocks();
@@ -59,8 +62,13 @@ final class ResendAnalysis {
         return false;
     }
 
+    List<Finding> listFindings() {
+        return Stream.concat(findEndlessResends().stream(), findLateResend().stream())
+                .toList();
+    }
+
     /** Finds a process that kept resending a delivery although it was responsive and its acks were prompt. */
-    Optional<Finding> findEndlessResends() {
+    private Optional<Finding> findEndlessResends() {
         Map<Delivery, List<Recorded<Attempt>>> deliveries = new LinkedHashMap<>();
         for (Recorded<Attempt> attempt : step.getAttempts()) {
             deliveries
@@ -115,7 +123,7 @@ final class ResendAnalysis {
     }
 
     /** Finds an attempt that followed a longer fault-free silence than the manifest allows. */
-    Optional<Finding> findLateResend() {
+    private Optional<Finding> findLateResend() {
         List<Recorded<Attempt>> attempts = step.getAttempts();
         for (int index = 1; index < attempts.size(); index++) {
             Recorded<Attempt> previous = attempts.get(index - 1);
@@ -150,9 +158,9 @@ final class ResendAnalysis {
             int host = attempt.event().sender().host();
             delays.addAll(convertPeriods(history.disturbances().streamForHost(host, attempt.getAgent()), agent));
             delays.addAll(convertPeriods(
-                    history.serviceDelays()
-                            .streamDelays(attempt.event().sender(), 0, TimeRange.INFINITY_NS)
-                            .filter(delay -> delay.kind() == Disturbance.Kind.LONG_SERVICE_DELAY),
+                    history.links()
+                            .streamForSender(attempt.event().sender(), 0, TimeRange.INFINITY_NS)
+                            .filter(delay -> delay.kind() != Disturbance.Kind.UNMEASURED_SERVICE),
                     agent));
             history.streams()
                     .listSlowAckPeriods(host)
@@ -163,6 +171,7 @@ final class ResendAnalysis {
 
     private List<TimeRange> convertPeriods(Stream<Disturbance> disturbances, int agent) {
         return disturbances
+                .filter(disturbance -> isExcuse.test(disturbance.kind()))
                 .map(disturbance -> clocks.convertRange(disturbance.period(), disturbance.agent(), agent))
                 .toList();
     }

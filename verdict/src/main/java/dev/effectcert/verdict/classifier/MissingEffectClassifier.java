@@ -1,15 +1,16 @@
 package dev.effectcert.verdict.classifier;
 
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.classifier.ownership.Certainty;
 import dev.effectcert.verdict.classifier.ownership.EngineTimeouts;
-import dev.effectcert.verdict.classifier.ownership.OwnershipModel;
-import dev.effectcert.verdict.classifier.ownership.Search;
+import dev.effectcert.verdict.classifier.ownership.LossMatcher;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
@@ -19,12 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Decides what a missing effect in a completed workflow means. The judging thread owns it. */
 public final class MissingEffectClassifier {
     private final RunHistory history;
-    private final OwnershipModel model;
+    private final EngineTimeouts timeouts;
     private final Reason provenReason;
     private final BitSet abandonedSteps = new BitSet();
     private final BitSet requiredSteps = new BitSet();
@@ -38,15 +39,14 @@ public final class MissingEffectClassifier {
      */
     public MissingEffectClassifier(RunHistory history, boolean isDrained) {
         this.history = history;
-        model = new OwnershipModel(history, EngineTimeouts.fromPlan(history.plan()), false);
+        timeouts = EngineTimeouts.fromPlan(history.plan());
         provenReason = isDrained ? Reason.LOST_EFFECT : Reason.UNDETERMINED_LOSS;
         int stepCount = history.plan().getStepCount();
-        if (history.run().manifest().guarantee() == Guarantee.AT_MOST_ONCE) {
-            history.log().listEvents(WorkflowCompleted.class).stream()
-                    .flatMap(completion -> completion.event().abandonedSteps().stream())
-                    .filter(step -> step >= 0 && step < stepCount)
-                    .forEach(abandonedSteps::set);
-        }
+
+        history.log().listEvents(WorkflowCompleted.class).stream()
+                .flatMap(completion -> completion.event().abandonedSteps().stream())
+                .filter(step -> step >= 0 && step < stepCount)
+                .forEach(abandonedSteps::set);
         abandonedSteps.stream()
                 .forEach(step -> requiredSteps.set(Math.max(0, step - 1), Math.min(stepCount, step + 2)));
     }
@@ -76,7 +76,12 @@ public final class MissingEffectClassifier {
             return Optional.empty();
         }
         List<RecordId> records = List.of(submission.id(), completion.id());
-        if (!abandonedSteps.get(step)) {
+        // Under any guarantee, a step whose effect the receiver refused may be reported as failed.
+        if (abandonedSteps.get(step)
+                && !getRecords(step).listEvents(AttemptRefused.class).isEmpty()) {
+            return Optional.empty();
+        }
+        if (!abandonedSteps.get(step) || history.run().manifest().guarantee() != Guarantee.AT_MOST_ONCE) {
             return Optional.of(Finding.createForStep(
                     provenReason,
                     step,
@@ -88,16 +93,30 @@ public final class MissingEffectClassifier {
         Recorded<?> end = findFirstAttempt(workflow, abandonedSteps.nextClearBit(step))
                 .filter(next -> !history.clocks().isBefore(next, opening))
                 .orElse(completion);
-        Predicate<Search> hasLoss =
-                search -> model.matchAbandonment(Objects.requireNonNull(recordsByStep.get(step)), opening, end, search);
-        if (hasLoss.test(Search.STRICT)) {
+        return classifyAbandonment(getRecords(step), opening, end, records);
+    }
+
+    private Optional<Finding> classifyAbandonment(
+            StepRecords step, Recorded<?> opening, Recorded<?> end, List<RecordId> records) {
+        if (new LossMatcher(history, timeouts, step, Certainty.PROVEN)
+                .matchAbandonment(opening, end)
+                .isPresent()) {
             return Optional.empty();
         }
-        return Optional.of(Finding.createForStep(
-                hasLoss.test(Search.POSSIBLE_LOSSES) ? Reason.UNDETERMINED_LOSS : provenReason,
-                step,
-                "was abandoned without an effect, and no execution of it is known to have been lost",
-                records));
+        String predicate = "was abandoned without an effect, and no execution of it is known to have been lost";
+        return new LossMatcher(history, timeouts, step, Certainty.POSSIBLE)
+                .matchAbandonment(opening, end)
+                .map(match -> Finding.createForStep(
+                        match.labNoise().isPresent() ? Reason.HARNESS_STALLED : Reason.UNDETERMINED_LOSS,
+                        step.getStep(),
+                        predicate + ", but " + match.formatDescription(Certainty.POSSIBLE),
+                        Stream.concat(records.stream(), match.listRecords().stream())
+                                .toList()))
+                .or(() -> Optional.of(Finding.createForStep(provenReason, step.getStep(), predicate, records)));
+    }
+
+    private StepRecords getRecords(int step) {
+        return Objects.requireNonNull(recordsByStep.get(step));
     }
 
     /** In a branched workflow, adjacent steps need not run in order. */

@@ -1,47 +1,55 @@
 package dev.effectcert.verdict.classifier;
 
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.classifier.ownership.Certainty;
 import dev.effectcert.verdict.classifier.ownership.EngineTimeouts;
-import dev.effectcert.verdict.classifier.ownership.Loss;
-import dev.effectcert.verdict.classifier.ownership.OwnershipModel;
-import dev.effectcert.verdict.classifier.ownership.Search;
+import dev.effectcert.verdict.classifier.ownership.EngineTraits;
+import dev.effectcert.verdict.classifier.ownership.LossMatcher;
+import dev.effectcert.verdict.classifier.ownership.Match;
+import dev.effectcert.verdict.history.Clocks;
+import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Decides whether a step's repeats are forbidden, unjustified, explained or undetermined. Thread-safe. */
 public final class RepeatClassifier {
     private final RunHistory history;
-    private final OwnershipModel model;
-    private final OwnershipModel modelWithStepTimeout;
+    private final EngineTimeouts timeouts;
+    private final EngineTraits traits;
+    private final Map<Integer, String> scenarioNamesByStep = new HashMap<>();
 
-    /** {@code relaysDeliveries} is whether {@link #isRelayed} holds for any step of the run. */
-    public RepeatClassifier(RunHistory history, boolean relaysDeliveries) {
+    public RepeatClassifier(RunHistory history) {
         this.history = history;
-        EngineTimeouts timeouts = EngineTimeouts.fromPlan(history.plan());
-        model = new OwnershipModel(history, timeouts, relaysDeliveries);
-        modelWithStepTimeout = new OwnershipModel(history, timeouts.withShortestStepTimeout(), relaysDeliveries);
-    }
-
-    /** Returns whether one host ran the body of {@code step}, and another was the first to send that execution. */
-    public static boolean isRelayed(StepRecords step) {
-        return step.getExecutions().stream()
-                .anyMatch(execution ->
-                        execution.attempts().getFirst().event().sender().host()
-                                != execution.executor().host());
+        timeouts = EngineTimeouts.fromPlan(history.plan());
+        traits = history.run().manifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
+                ? EngineTraits.fromHistory(history)
+                : new EngineTraits(false, false);
+        Set<Integer> endedScenarios = history.log().listEvents(ScenarioEnded.class).stream()
+                .map(end -> end.event().scenario())
+                .collect(Collectors.toSet());
+        history.plan().getScenariosAndSpares().stream()
+                .filter(scenario -> endedScenarios.contains(scenario.id()))
+                .forEach(scenario -> scenarioNamesByStep.putIfAbsent(scenario.step(), scenario.name()));
     }
 
     /** Returns the one finding about the repeats of {@code step}, if it has any. */
@@ -65,48 +73,37 @@ public final class RepeatClassifier {
                 > 1) {
             return createFinding(step, Reason.REPEATED_EFFECT, "under different logical ids", List.of());
         }
-        return model.matchRepeats(step, Search.STRICT, type -> !type.isAvoidable())
-                .or(() -> model.matchRepeats(step, Search.STRICT, _ -> true))
-                .map(losses -> describeExplained(step, losses))
-                .orElseGet(() -> describeUnexplained(step));
+        return matchRepeats(step, Certainty.PROVEN)
+                .map(match -> describeExplained(step, match))
+                .or(() -> matchRepeats(step, Certainty.POSSIBLE).map(match -> describeUndetermined(step, match)))
+                .orElseGet(() -> describeUnjustified(step));
     }
 
-    private Finding describeExplained(StepRecords step, List<Loss> losses) {
-        String types = losses.stream()
-                .map(loss -> Messages.formatConstant(loss.type()))
-                .distinct()
-                .collect(Collectors.joining(", "));
-        boolean isAvoidable = losses.stream().anyMatch(loss -> loss.type().isAvoidable());
-        String scenario = history.plan().getScenariosAndSpares().stream()
-                .filter(candidate -> candidate.step() == step.getStep()
-                        && history.log().listEvents(ScenarioEnded.class).stream()
-                                .anyMatch(end -> end.event().scenario() == candidate.id()))
-                .map(candidate -> "in scenario " + candidate.name() + ", ")
-                .findFirst()
-                .orElse("");
+    private Optional<Match> matchRepeats(StepRecords step, Certainty certainty) {
+        return new LossMatcher(history, timeouts, step, certainty).matchRepeats(traits);
+    }
+
+    private Finding describeExplained(StepRecords step, Match match) {
+        boolean isAvoidable =
+                match.losses().stream().anyMatch(loss -> loss.type().isAvoidable());
+        String scenario = scenarioNamesByStep.get(step.getStep());
         return createFinding(
                 step,
                 isAvoidable ? Reason.AVOIDABLE_REPEAT : Reason.EXPLAINED_REPEAT,
-                scenario + "explained by: " + types,
-                losses.stream().map(Loss::record).toList());
+                (scenario == null ? "" : "in scenario " + scenario + ", ") + "because "
+                        + match.formatDescription(Certainty.PROVEN),
+                match.listRecords());
     }
 
-    private Finding describeUnexplained(StepRecords step) {
-        String hint = history.run().manifest().timings().stepTimeout() == null
-                        && modelWithStepTimeout
-                                .matchRepeats(step, Search.STRICT, _ -> true)
-                                .isPresent()
-                ? "; timings.stepTimeout would permit this, if the engine runs a slow step again by design"
-                : "";
-        Optional<List<Loss>> possibleLosses = model.matchRepeats(step, Search.POSSIBLE_LOSSES, _ -> true)
-                .or(() -> model.matchRepeats(step, Search.SLOW_EXECUTIONS, _ -> true));
-        if (possibleLosses.isPresent()) {
-            return createFinding(
-                    step,
-                    Reason.UNDETERMINED_REPEAT,
-                    "and the records neither prove nor rule out a lost execution for each repeat" + hint,
-                    possibleLosses.get().stream().map(Loss::record).toList());
-        }
+    private Finding describeUndetermined(StepRecords step, Match match) {
+        return createFinding(
+                step,
+                match.labNoise().isPresent() ? Reason.REPEAT_DURING_LAB_NOISE : Reason.UNDETERMINED_REPEAT,
+                "and no loss is proven to lie between their claims, but " + match.formatDescription(Certainty.POSSIBLE),
+                match.listRecords());
+    }
+
+    private Finding describeUnjustified(StepRecords step) {
         Optional<Recorded<WorkflowCompleted>> completion = history.findCompletionOfStep(step.getStep())
                 .filter(record -> step.getExecutions().stream()
                         .anyMatch(execution -> history.clocks().isBefore(record, execution.start())));
@@ -114,8 +111,38 @@ public final class RepeatClassifier {
                 step,
                 Reason.UNJUSTIFIED_REPEAT,
                 (completion.isPresent() ? "one of them after the workflow was reported complete, " : "")
-                        + "with more repeats than executions that were lost before them" + hint,
+                        + "with more repeats than executions that were lost before them"
+                        + (looksLikeStepTimeout(step)
+                                ? "; its owner was still in the step's body, so declare timings.stepTimeout if the engine runs a slow step again by design"
+                                : ""),
                 completion.stream().map(Recorded::id).toList());
+    }
+
+    /** Returns whether an undisturbed owner had been at its gate for {@code takeoverTimeout} when the next execution began. */
+    private boolean looksLikeStepTimeout(StepRecords step) {
+        Clocks clocks = history.clocks();
+        return timeouts.stepNs() == TimeRange.INFINITY_NS
+                && step.getExecutions().stream()
+                        .filter(owner -> owner.start().event() instanceof GateEntered && !isStopping(owner))
+                        .anyMatch(owner -> step.getExecutions().stream()
+                                .filter(other -> !other.equals(owner))
+                                .map(Execution::start)
+                                .min(Comparator.comparingLong(start -> clocks.estimateTimeNs(
+                                        start, owner.start().getAgent())))
+                                .filter(next ->
+                                        clocks.isBefore(next, owner.attempts().getFirst()))
+                                .filter(next -> clocks.measureElapsed(owner.start(), next)
+                                                        .maxNs()
+                                                + timeouts.stallNs()
+                                        >= timeouts.takeoverNs())
+                                .isPresent());
+    }
+
+    private boolean isStopping(Execution execution) {
+        Recorded<Attempt> attempt = execution.attempts().getFirst();
+        return history.disturbances()
+                .streamForHost(attempt.event().sender().host(), attempt.getAgent())
+                .anyMatch(stop -> stop.kind() == Kind.STOP && stop.period().containsTime(attempt.timeNs()));
     }
 
     /**

@@ -2,7 +2,10 @@ package dev.effectcert.verdict.history;
 
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.verdict.text.Messages;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,46 +17,84 @@ import org.jspecify.annotations.Nullable;
  */
 public record Disturbance(
         Kind kind, @Nullable Sender sender, int agent, TimeRange period, List<RecordId> records, long doubtNs) {
+    /** A record normally follows its event within 1 part in this many of the stall threshold. */
+    public static final int RECORD_DELAY_DIVISOR = 10;
 
     public Disturbance(Kind kind, @Nullable Sender sender, int agent, TimeRange period, List<RecordId> records) {
         this(kind, sender, agent, period, records, 0);
     }
 
-    /** Faults come before the measurements in which they also show. */
     public enum Kind {
         /** From a crash or any other exit until the host's next incarnation is ready. */
-        EXIT,
+        EXIT("its exit"),
         /** From the signal of a graceful stop until the host's next incarnation is ready. */
-        STOP,
-        SERVICE_OUTAGE,
-        /** Replies from the services were discarded, and their connections reset. */
-        BROKEN_LINK,
-        PAUSE,
-        WITNESS_PARTITION,
-        /** A partition from services or peers. */
-        LINK_PARTITION,
-        /** The harness held an executor at a gate. That makes a step slow, and is no loss. */
-        GATE_HOLD,
-        /** The harness could hold the replies to a winning claim. */
-        CLAIM_HOLD,
-        LATE_ACK,
-        CLOSED_CONNECTION,
-        /** A measured stall of a host or its agent. */
-        STALL,
-        /** A measured wait for a service or a peer. */
-        SERVICE_DELAY,
-        /** A service delay in which a single request waited for the stall threshold. */
-        LONG_SERVICE_DELAY,
-        /** A slow status request, or a wait that may be a long poll. */
-        SUSPECTED_SERVICE_DELAY,
-        /** A request that waits for work. It disturbs nothing, but its reply can grant a step to a suspended host. */
-        LONG_POLL,
-        /** The harness version that recorded the run did not measure service latency. */
-        UNMEASURED_SERVICE;
+        STOP("its graceful stop"),
+        /** From a crash until the services are recorded ready. */
+        SERVICE_OUTAGE("a service outage"),
+        /** The part of an outage in which no claim can have been granted. */
+        SERVICES_DOWN("a service outage"),
+        BROKEN_LINK("a connection that the harness reset"),
+        CLOSED_LINK("a connection that a service or a peer closed"),
+        CLOSED_HOLD("a connection that was closed while the harness held its message"),
+        /** The engine has peer links and no service, so its hosts keep their state on each other. */
+        PEER_EXIT("the exit of a peer"),
+        PAUSE("a pause of %s"),
+        WITNESS_PARTITION("a partition from the witness of %s"),
+        LINK_PARTITION("a partition from services or peers of %s"),
+        /** The message blocked no other, and is no part of the traffic of an idle host. */
+        MESSAGE_HOLD("a message that the harness held for %s"),
+        /** Any other held message. It can keep a host from renewing the lease of any step. */
+        LINK_HOLD("messages that the harness held for %s"),
+        /** From the start of a winning claim in a race until its report, in which the harness holds its replies. */
+        CLAIM_HOLD("a claim that was held for %s"),
+        /** It makes a step slow, and is no loss. */
+        GATE_HOLD("a hold at the gate of %s"),
+        SLOW_STEP("the declared stepTimeout"),
+        LATE_ACK("an ack that was outstanding for %s"),
+        CLOSED_ATTEMPT("an attempt whose connection closed before the ack"),
+        REFUSED_ATTEMPT("an attempt that the receiver refused"),
+        /** One framed request, which is normally answered at once, waited for all of {@code takeoverTimeout}. */
+        SLOW_STORE("a request that a service left unanswered for %s"),
+        /** A request that waits for work. It disturbs nothing, but its reply can grant a step to a paused host. */
+        LONG_POLL("a long poll whose reply may have been late"),
 
-        public boolean isConfirmed() {
-            return this != SUSPECTED_SERVICE_DELAY && this != UNMEASURED_SERVICE;
+        AGENT_STALL("a stall of the lab's agent of %s"),
+        HOST_STALL("%s without any traffic from the host"),
+        SERVICE_DELAY("%s of waiting for a service"),
+        SLOW_CLAIM("a claim that took %s"),
+        STATUS_DELAY("%s of slow status requests"),
+        UNFRAMED_CLOSED_LINK("a connection of an unknown protocol that a service or a peer closed"),
+        /** The engine has a service too, which may hold all of its state. */
+        PEER_EXIT_BESIDE_SERVICE("the exit of a peer"),
+        /** The harness version that recorded the run did not measure service latency. */
+        UNMEASURED_SERVICE("service latency that was not measured");
+
+        private static final Set<Kind> NOISE = EnumSet.range(AGENT_STALL, UNMEASURED_SERVICE);
+
+        private final String template;
+
+        Kind(String template) {
+            this.template = template;
         }
+
+        /** Returns whether this kind can only raise doubt, and never explains a repeat. */
+        public boolean isNoise() {
+            return NOISE.contains(this);
+        }
+    }
+
+    /** Returns a noun phrase, such as "a pause of 3000 ms". */
+    public String formatDescription() {
+        return kind.template.replace(
+                "%s", period.isBounded() ? Messages.formatDuration(period.getLengthNs()) : "an unknown time");
+    }
+
+    public Disturbance withKind(Kind newKind) {
+        return new Disturbance(newKind, sender, agent, period, records, doubtNs);
+    }
+
+    public Disturbance withPeriod(TimeRange newPeriod) {
+        return new Disturbance(kind, sender, agent, newPeriod, records);
     }
 
     static Disturbance createForRecord(
@@ -61,7 +102,7 @@ public record Disturbance(
         return new Disturbance(kind, sender, record.getAgent(), new TimeRange(startNs, endNs), List.of(record.id()));
     }
 
-    /** Creates a disturbance that began up to {@code detectionDelayNs} before {@code record}, and normally a tenth of that. */
+    /** Creates a disturbance that began up to {@code detectionDelayNs} before {@code record}. */
     static Disturbance createDetected(
             Kind kind, @Nullable Sender sender, Recorded<?> record, long detectionDelayNs, long endNs) {
         TimeRange period = new TimeRange(record.timeNs() - detectionDelayNs, endNs);
@@ -71,7 +112,7 @@ public record Disturbance(
                 record.getAgent(),
                 period,
                 List.of(record.id()),
-                detectionDelayNs - detectionDelayNs / 10);
+                detectionDelayNs - detectionDelayNs / RECORD_DELAY_DIVISOR);
     }
 
     /** Creates a disturbance that lasted for the {@code durationNs} before {@code record}. */

@@ -5,18 +5,21 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.history.Disturbance.Kind;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +33,7 @@ public final class Disturbances {
     private final Map<Integer, List<Disturbance>> byAgent = new TreeMap<>();
     private final Map<Integer, List<Disturbance>> canaryLapsesByAgent = new TreeMap<>();
     private final List<Disturbance> serviceOutages = new ArrayList<>();
+    private final List<Disturbance> hostExits = new ArrayList<>();
 
     Disturbances(Plan plan, RunLog log) {
         for (Fault fault : plan.getFaults()) {
@@ -40,15 +44,19 @@ public final class Disturbances {
         // An exit is recorded after it happened, and the engine may have noticed it first.
         long detectionDelayNs = plan.getStallThreshold().toNanos();
         addHostExits(log, detectionDelayNs);
-        addServiceExits(log, detectionDelayNs);
+        addServiceExits(plan, log, detectionDelayNs);
+        addExperimentActions(log);
         addCanaryLapses(log, plan.getProfile().windows().canaryLapse().toNanos());
         for (Recorded<HostStalled> stall : log.listEvents(HostStalled.class)) {
             addDisturbance(Disturbance.createMeasured(
-                    Kind.STALL, stall.event().sender(), stall, stall.event().durationNs()));
+                    Kind.HOST_STALL,
+                    stall.event().sender(),
+                    stall,
+                    stall.event().durationNs()));
         }
         for (Recorded<AgentStalled> stall : log.listEvents(AgentStalled.class)) {
             addDisturbance(Disturbance.createMeasured(
-                    Kind.STALL, null, stall, stall.event().durationNs()));
+                    Kind.AGENT_STALL, null, stall, stall.event().durationNs()));
         }
     }
 
@@ -58,10 +66,18 @@ public final class Disturbances {
                 .flatMap(List::stream);
     }
 
-    public Stream<Disturbance> streamAll() {
-        return Stream.of(byHost.values(), byAgent.values(), List.of(serviceOutages))
-                .flatMap(Collection::stream)
-                .flatMap(List::stream);
+    public Stream<Disturbance> streamHostExits() {
+        return hostExits.stream();
+    }
+
+    public Stream<Disturbance> streamServiceOutages() {
+        return serviceOutages.stream().filter(outage -> outage.kind() == Kind.SERVICE_OUTAGE);
+    }
+
+    /** Returns whether the agent that timed {@code disturbance} stalled meanwhile, and so may have timed its own stall. */
+    public boolean overlapsAgentStall(Disturbance disturbance) {
+        return byAgent.getOrDefault(disturbance.agent(), List.of()).stream()
+                .anyMatch(stall -> stall.period().overlapsRange(disturbance.period()));
     }
 
     /** Streams the periods in which the gateway of {@code agent} is not known to have accepted and read requests. */
@@ -76,7 +92,7 @@ public final class Disturbances {
             if (previousNs != null && canary.timeNs() - previousNs > lapseNs) {
                 canaryLapsesByAgent
                         .computeIfAbsent(canary.getAgent(), _ -> new ArrayList<>())
-                        .add(Disturbance.createForRecord(Kind.STALL, null, canary, previousNs, canary.timeNs()));
+                        .add(Disturbance.createForRecord(Kind.AGENT_STALL, null, canary, previousNs, canary.timeNs()));
             }
         }
     }
@@ -92,7 +108,9 @@ public final class Disturbances {
                 .map(EvidenceRecord::id)
                 .toList();
         if (fault.role() == Fault.Role.SERVICES) {
-            addDisturbance(new Disturbance(Kind.SERVICE_OUTAGE, null, start.getAgent(), period, records));
+            Disturbance outage = new Disturbance(Kind.SERVICE_OUTAGE, null, start.getAgent(), period, records);
+            addDisturbance(outage);
+            addDowntime(plan, log, outage, landing);
         }
         for (Sender target : start.event().targets()) {
             listKinds(fault)
@@ -131,14 +149,53 @@ public final class Disturbances {
         }
     }
 
-    private void addServiceExits(RunLog log, long detectionDelayNs) {
+    private void addServiceExits(Plan plan, RunLog log, long detectionDelayNs) {
         List<Recorded<ServiceReady>> readiness = log.listEvents(ServiceReady.class);
         for (Recorded<ServiceExited> exit : log.listEvents(ServiceExited.class)) {
             String service = exit.event().service();
             long endNs = findNextTimeNs(
                     exit,
                     readiness.stream().filter(ready -> ready.event().service().equals(service)));
-            addDisturbance(Disturbance.createDetected(Kind.SERVICE_OUTAGE, null, exit, detectionDelayNs, endNs));
+            Disturbance outage = Disturbance.createDetected(Kind.SERVICE_OUTAGE, null, exit, detectionDelayNs, endNs);
+            addDisturbance(outage);
+            if (plan.getManifest().services().size() == 1) {
+                addDowntime(plan, log, outage, exit);
+            }
+        }
+    }
+
+    /** Adds the time from the {@code exit} of all services until the first is started. Peers may grant claims without them. */
+    private void addDowntime(Plan plan, RunLog log, Disturbance outage, Recorded<?> exit) {
+        if (plan.getManifest().capabilities().contains(Capability.PEER_LINKS)) {
+            return;
+        }
+        long readyNs = outage.period().maxNs();
+        long restartNs = findNextTimeNs(exit, log.listEvents(ServiceStarting.class, exit.getAgent()).stream());
+        // A bundle of version 0.2.0 or earlier has only the readiness, which is recorded some time after the restart.
+        long endNs = restartNs <= readyNs ? restartNs : (exit.timeNs() + readyNs) / 2;
+        if (endNs < TimeRange.INFINITY_NS) {
+            addDisturbance(new Disturbance(
+                    Kind.SERVICES_DOWN, null, outage.agent(), new TimeRange(exit.timeNs(), endNs), outage.records()));
+        }
+    }
+
+    private void addExperimentActions(RunLog log) {
+        for (Recorded<MessageHeld> record : log.listEvents(MessageHeld.class)) {
+            MessageHeld hold = record.event();
+            Kind kind = hold.idleTraffic() || hold.blockedMessageCount() > 0 ? Kind.LINK_HOLD : Kind.MESSAGE_HOLD;
+            addDisturbance(Disturbance.createMeasured(kind, hold.sender(), record, hold.durationNs()));
+            if (hold.connectionClosed()) {
+                addDisturbance(Disturbance.createMeasured(Kind.CLOSED_HOLD, hold.sender(), record, hold.durationNs()));
+            }
+        }
+        for (Recorded<ConnectionsReset> reset : log.listEvents(ConnectionsReset.class)) {
+            if (reset.event().connectionCount() > 0) {
+                addDisturbance(Disturbance.createMeasured(
+                        Kind.BROKEN_LINK,
+                        reset.event().sender(),
+                        reset,
+                        reset.event().durationNs()));
+            }
         }
     }
 
@@ -150,10 +207,13 @@ public final class Disturbances {
     }
 
     private void addDisturbance(Disturbance disturbance) {
+        if (disturbance.kind() == Kind.EXIT) {
+            hostExits.add(disturbance);
+        }
         Sender sender = disturbance.sender();
         if (sender != null) {
             byHost.computeIfAbsent(sender.host(), _ -> new ArrayList<>()).add(disturbance);
-        } else if (disturbance.kind() == Kind.SERVICE_OUTAGE) {
+        } else if (disturbance.kind() != Kind.AGENT_STALL) {
             serviceOutages.add(disturbance);
         } else {
             byAgent.computeIfAbsent(disturbance.agent(), _ -> new ArrayList<>()).add(disturbance);

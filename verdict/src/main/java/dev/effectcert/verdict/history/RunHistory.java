@@ -9,34 +9,42 @@ import dev.effectcert.plan.PlannedWorkflow;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** The result of the first pass over a run's evidence: everything but the records of steps. */
+/** The result of the first pass over a run's evidence: everything but the records of most steps. */
 public record RunHistory(
         RunDescription run,
         Plan plan,
         StreamSummary streams,
         StepTable steps,
+        StepSample sample,
+        ClaimBounds claimBounds,
         RunLog log,
         Clocks clocks,
         Incarnations incarnations,
         Disturbances disturbances,
-        ServiceDelays serviceDelays) {
+        LinkDisturbances links) {
 
     /** Reads all streams in parallel. */
     public static RunHistory scanEvidence(EvidenceSource source, Plan plan) {
         RunDescription run = source.getRun();
         StepTable steps = new StepTable(plan);
-        StreamSummary streams = StreamSummary.scanStreams(source, steps);
+        StepSample sample = new StepSample(plan, run.seed());
+        ClaimBounds claimBounds = new ClaimBounds(plan);
+        StreamSummary streams = StreamSummary.scanStreams(source, steps, sample, claimBounds);
         RunLog log = new RunLog(streams.getRunRecords());
+        Clocks clocks = new Clocks(log.listEvents(ClockMarker.class));
+        Disturbances disturbances = new Disturbances(plan, log);
         return new RunHistory(
                 run,
                 plan,
                 streams,
                 steps,
+                sample,
+                claimBounds,
                 log,
-                new Clocks(log.listEvents(ClockMarker.class)),
+                clocks,
                 new Incarnations(run, plan, log),
-                new Disturbances(plan, log),
-                new ServiceDelays(plan, log));
+                disturbances,
+                new LinkDisturbances(plan, log, clocks, disturbances));
     }
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {

@@ -3,18 +3,14 @@ package dev.effectcert.verdict.history;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordFilter;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** All records of some steps and of their neighbors in the workflow. Read-only once it is constructed. */
@@ -47,31 +43,7 @@ final class StepBatch {
     }
 
     StepRecords assembleStep(int step) {
-        List<EvidenceRecord> records = recordsByStep.get(step);
-        int referenceAgent =
-                records.stream().mapToInt(record -> record.id().agent()).min().orElse(0);
-        return new StepRecords(
-                step,
-                requireUniqueIds(history.clocks().sortByTime(records, referenceAgent)),
-                listRecords(streamDependencies(step)),
-                listRecords(streamDependents(step)),
-                history.steps());
-    }
-
-    private List<EvidenceRecord> listRecords(IntStream steps) {
-        return Recorded.sortDistinct(
-                steps.mapToObj(recordsByStep::get).flatMap(List::stream).toList());
-    }
-
-    /** Two copies of one attempt that differ are a defect of the harness, and would otherwise be judged as a repeat. */
-    private static List<EvidenceRecord> requireUniqueIds(List<EvidenceRecord> distinctRecords) {
-        Set<RecordId> ids = new TreeSet<>();
-        for (EvidenceRecord record : distinctRecords) {
-            if (!ids.add(record.id())) {
-                throw new IllegalStateException("the copies of record " + record.id() + " differ");
-            }
-        }
-        return distinctRecords;
+        return StepRecords.assembleStep(history, recordsByStep, step, streamDependencies(step), streamDependents(step));
     }
 
     /** Only the repeats of an effectively-once engine are judged by their neighbors. */
@@ -83,22 +55,11 @@ final class StepBatch {
     }
 
     private IntStream streamDependencies(int step) {
-        return needsNeighbors(step) ? streamAllDependencies(step) : IntStream.empty();
-    }
-
-    private IntStream streamAllDependencies(int step) {
-        int firstStep = history.plan().getWorkflowOfStep(step).firstStep();
-        return history.plan().getDependencies(step).stream().mapToInt(index -> firstStep + index);
+        return needsNeighbors(step) ? StepNeighbors.streamDependencies(history.plan(), step) : IntStream.empty();
     }
 
     private IntStream streamDependents(int step) {
-        if (!needsNeighbors(step)) {
-            return IntStream.empty();
-        }
-        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step);
-        return IntStream.range(step + 1, workflow.firstStep() + workflow.stepCount())
-                .limit(workflow.branched() ? workflow.stepCount() : 1)
-                .filter(later -> streamAllDependencies(later).anyMatch(dependency -> dependency == step));
+        return needsNeighbors(step) ? StepNeighbors.streamDependents(history.plan(), step) : IntStream.empty();
     }
 
     private void loadRecords(EvidenceSource source, long expectedCount) {
@@ -117,20 +78,22 @@ final class StepBatch {
         return recordsByStep.putIfAbsent(step, new ArrayList<>(recordCount)) == null ? recordCount : 0;
     }
 
+    /** Payloads can be large, so only a step with an altered one keeps them, and only as much as shows the difference. */
     private void addRecord(EvidenceRecord record) {
-        List<EvidenceRecord> records = recordsByStep.get(record.getStep());
-        EvidenceRecord retained = truncatePayload(record);
+        int step = record.getStep();
+        List<EvidenceRecord> records = recordsByStep.get(step);
+        EvidenceRecord retained = truncatePayload(
+                record,
+                history.steps().hasAlteredPayload(step)
+                        ? history.plan().getPayload(step).length() + EXTRA_PAYLOAD_LENGTH
+                        : 0);
         synchronized (records) {
             records.add(retained);
         }
     }
 
-    /** Payloads can be large, so only a step with an altered one keeps them, and only as much as shows the difference. */
-    private EvidenceRecord truncatePayload(EvidenceRecord record) {
+    static EvidenceRecord truncatePayload(EvidenceRecord record, int maxLength) {
         if (record.event() instanceof Attempt attempt) {
-            int maxLength = history.steps().hasAlteredPayload(attempt.step())
-                    ? history.plan().getPayload(attempt.step()).length() + EXTRA_PAYLOAD_LENGTH
-                    : 0;
             return new EvidenceRecord(
                     record.id(),
                     record.timeNs(),

@@ -15,12 +15,15 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.InvalidInputException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -30,8 +33,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Loads the histories of chosen steps for display, in one parallel pass over the evidence. */
@@ -41,7 +46,7 @@ public final class StepHistories {
     private final RunLog log;
     private final Clocks clocks;
     private final Disturbances disturbances;
-    private final ServiceDelays serviceDelays;
+    private final LinkDisturbances links;
     private final Map<RecordId, EvidenceRecord> recordsById = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByStep = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByWorkflow = new HashMap<>();
@@ -52,7 +57,7 @@ public final class StepHistories {
         log = new RunLog(records);
         clocks = new Clocks(log.listEvents(ClockMarker.class));
         disturbances = new Disturbances(plan, log);
-        serviceDelays = new ServiceDelays(plan, log);
+        links = new LinkDisturbances(plan, log, clocks, disturbances);
         for (EvidenceRecord record : records) {
             int step = record.getStep();
             if (step >= 0) {
@@ -93,6 +98,7 @@ public final class StepHistories {
                                         HostEvent.class,
                                         ClockMarker.class,
                                         AgentStalled.class,
+                                        ServiceLatencyMonitored.class,
                                         PhaseStarted.class,
                                         Sealed.class))
                         .withWorkflows(selectedWorkflows),
@@ -107,7 +113,13 @@ public final class StepHistories {
         PlannedWorkflow workflow = plan.getWorkflowOfStep(step);
         int agent = run.getAgentOfGroup(workflow.group());
         List<EvidenceRecord> records = new ArrayList<>(recordsByStep.getOrDefault(step, List.of()));
-        records.addAll(recordsByWorkflow.getOrDefault(workflow.index(), List.of()));
+        Set<Sender> executors = records.stream()
+                .flatMap(record -> findSender(record.event()).stream())
+                .collect(Collectors.toSet());
+        recordsByWorkflow.getOrDefault(workflow.index(), List.of()).stream()
+                .filter(record ->
+                        !(record.event() instanceof WorkflowNamed naming) || executors.contains(naming.sender()))
+                .forEach(records::add);
         records.addAll(listDisturbanceRecords(clocks.sortByTime(records, agent)));
         for (Fault fault : plan.getFaults()) {
             if (fault.step() == step) {
@@ -123,6 +135,9 @@ public final class StepHistories {
     }
 
     private List<EvidenceRecord> listDisturbanceRecords(List<EvidenceRecord> timeline) {
+        // A lease can age before the step's first record.
+        Duration takeoverTimeout = plan.getManifest().timings().takeoverTimeout();
+        long leaseNs = takeoverTimeout == null ? 0 : takeoverTimeout.toNanos();
         return timeline.stream()
                 .flatMap(record -> findSender(record.event()).stream()
                         .flatMap(
@@ -132,7 +147,8 @@ public final class StepHistories {
                         .period()
                         .overlapsRange(new TimeRange(
                                 clocks.convertTime(timeline.getFirst(), disturbance.agent())
-                                        .minNs(),
+                                                .minNs()
+                                        - leaseNs / 2,
                                 clocks.convertTime(timeline.getLast(), disturbance.agent())
                                         .maxNs())))
                 .flatMap(disturbance -> disturbance.records().stream())
@@ -143,9 +159,7 @@ public final class StepHistories {
     private Stream<Disturbance> streamDisturbances(Sender sender, int agent) {
         return Stream.concat(
                 disturbances.streamForHost(sender.host(), agent),
-                serviceDelays
-                        .streamDelays(sender, 0, TimeRange.INFINITY_NS)
-                        .filter(delay -> delay.kind().isConfirmed()));
+                links.streamForSender(sender, 0, TimeRange.INFINITY_NS));
     }
 
     private static Optional<Sender> findSender(Event event) {

@@ -10,16 +10,22 @@ import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.history.Disturbance.Kind;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The attempts, ack anomalies and claim events of one step, each once. Each agent's records are in its own order. */
 public final class StepRecords {
@@ -34,22 +40,68 @@ public final class StepRecords {
     private final StepIds ids;
     private final List<Disturbance> holds;
 
-    StepRecords(
+    private StepRecords(
             int step,
             List<EvidenceRecord> records,
-            List<EvidenceRecord> dependencyRecords,
-            List<EvidenceRecord> dependentRecords,
+            List<Recorded<Attempt>> dependencyAttempts,
+            List<Recorded<?>> dependentStarts,
             StepTable table) {
         this.step = step;
         this.records = records;
-        dependencyAttempts = Recorded.selectEvents(dependencyRecords, Attempt.class);
-        dependentStarts = new ArrayList<>(Recorded.selectEvents(dependentRecords, Attempt.class));
-        dependentStarts.addAll(Recorded.selectEvents(dependentRecords, GateEntered.class));
+        this.dependencyAttempts = dependencyAttempts;
+        this.dependentStarts = dependentStarts;
         attempts = Recorded.selectEvents(records, Attempt.class);
         executions = groupExecutions(attempts, Recorded.selectEvents(records, GateEntered.class));
         // Derived here because steps are constructed in parallel, and checked on one thread.
         ids = StepIds.collectIds(attempts, listEvents(ClaimEntered.class), table);
         holds = List.copyOf(findHolds());
+    }
+
+    static StepRecords assembleStep(
+            RunHistory history,
+            Int2ObjectMap<List<EvidenceRecord>> recordsByStep,
+            int step,
+            IntStream dependencies,
+            IntStream dependents) {
+        List<EvidenceRecord> records = recordsByStep.get(step);
+        int referenceAgent =
+                records.stream().mapToInt(record -> record.id().agent()).min().orElse(0);
+        List<EvidenceRecord> dependentRecords = listRecords(recordsByStep, dependents);
+        List<Recorded<?>> dependentStarts = new ArrayList<>(Recorded.selectEvents(dependentRecords, Attempt.class));
+        dependentStarts.addAll(Recorded.selectEvents(dependentRecords, GateEntered.class));
+        return new StepRecords(
+                step,
+                requireUniqueIds(history.clocks().sortByTime(records, referenceAgent)),
+                Recorded.selectEvents(listRecords(recordsByStep, dependencies), Attempt.class),
+                dependentStarts,
+                history.steps());
+    }
+
+    private static List<EvidenceRecord> listRecords(
+            Int2ObjectMap<List<EvidenceRecord>> recordsByStep, IntStream steps) {
+        return Recorded.sortDistinct(
+                steps.mapToObj(recordsByStep::get).flatMap(List::stream).toList());
+    }
+
+    /** Two copies of one attempt that differ are a defect of the harness, and would otherwise be judged as a repeat. */
+    private static List<EvidenceRecord> requireUniqueIds(List<EvidenceRecord> distinctRecords) {
+        Set<RecordId> ids = new TreeSet<>();
+        for (EvidenceRecord record : distinctRecords) {
+            if (!ids.add(record.id())) {
+                throw new IllegalStateException("the copies of record " + record.id() + " differ");
+            }
+        }
+        return distinctRecords;
+    }
+
+    /** Returns a copy whose last record is {@code record}. */
+    public StepRecords withRecord(EvidenceRecord record, StepTable table) {
+        return new StepRecords(
+                step,
+                Stream.concat(records.stream(), Stream.of(record)).toList(),
+                dependencyAttempts,
+                dependentStarts,
+                table);
     }
 
     private static List<Execution> groupExecutions(
@@ -146,8 +198,13 @@ public final class StepRecords {
             // Only a winner has a lease that can expire while its reply is held.
             if (result.event().won()) {
                 findClaimStart(result.event().dispatch())
-                        .ifPresent(start -> holds.add(
-                                createHold(Kind.CLAIM_HOLD, result.event().sender(), start, result)));
+                        .ifPresent(start -> holds.add(createHold(
+                                start.event() instanceof BarrierReleased release && release.race() >= 0
+                                        ? Kind.CLAIM_HOLD
+                                        : Kind.SLOW_CLAIM,
+                                result.event().sender(),
+                                start,
+                                result)));
             }
         }
         return holds;
@@ -157,6 +214,13 @@ public final class StepRecords {
         return Disturbance.createForRecord(kind, sender, end, start.timeNs(), end.timeNs());
     }
 
+    public Stream<Disturbance> streamRefusals(String executionId) {
+        return listEvents(AttemptRefused.class).stream()
+                .filter(refusal -> refusal.event().executionId().equals(executionId))
+                .map(refusal -> Disturbance.createMeasured(
+                        Kind.REFUSED_ATTEMPT, refusal.event().sender(), refusal, 0));
+    }
+
     /** Maps the id of each attempt that was not promptly acked to the wait for its ack. */
     public Map<RecordId, Disturbance> indexAckAnomalies() {
         Map<RecordId, Long> attemptTimes = new HashMap<>();
@@ -164,7 +228,7 @@ public final class StepRecords {
         Map<RecordId, Disturbance> anomalies = new HashMap<>();
         for (Recorded<AckAnomaly> record : listEvents(AckAnomaly.class)) {
             AckAnomaly anomaly = record.event();
-            Kind kind = anomaly.outcome() == AckOutcome.CONNECTION_CLOSED ? Kind.CLOSED_CONNECTION : Kind.LATE_ACK;
+            Kind kind = anomaly.outcome() == AckOutcome.CONNECTION_CLOSED ? Kind.CLOSED_ATTEMPT : Kind.LATE_ACK;
             long startNs = attemptTimes.getOrDefault(anomaly.attempt(), record.timeNs());
             anomalies.put(
                     anomaly.attempt(),

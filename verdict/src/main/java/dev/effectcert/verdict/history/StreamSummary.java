@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,12 +26,14 @@ import java.util.function.Supplier;
 public final class StreamSummary {
     private static final int MAX_INVALID_REQUESTS = 5;
     private static final long SECOND_NS = 1_000_000_000;
+    private static final long TICK_NS = 50_000_000;
 
     private final List<String> defects = new ArrayList<>();
     private final List<EvidenceRecord> runRecords = new ArrayList<>();
     private final BitSets sequencesByAgent = new BitSets();
     private final BitSets invalidSequencesByAgent = new BitSets();
     private final BitSets slowAckSecondsByHost = new BitSets();
+    private final BitSets attemptTicksByHost = new BitSets();
     private final TreeMap<RecordId, InvalidRequest> firstInvalidRequests = new TreeMap<>();
     private final long[] lastRequestNsByAgent;
 
@@ -38,14 +41,15 @@ public final class StreamSummary {
         lastRequestNsByAgent = new long[agentCount];
     }
 
-    /** Reads all streams in parallel, and adds the records of steps to {@code steps}. */
-    static StreamSummary scanStreams(EvidenceSource source, StepTable steps) {
+    /** Reads all streams in parallel, and adds their records to {@code steps}, {@code sample} and {@code claimBounds}. */
+    static StreamSummary scanStreams(
+            EvidenceSource source, StepTable steps, StepSample sample, ClaimBounds claimBounds) {
         int agentCount = source.getRun().agentCount();
         Map<Thread, StreamSummary> summariesByThread = new ConcurrentHashMap<>();
         Supplier<Consumer<EvidenceRecord>> consumers = () -> {
             StreamSummary summary =
                     summariesByThread.computeIfAbsent(Thread.currentThread(), _ -> new StreamSummary(agentCount));
-            return record -> summary.addRecord(record, steps);
+            return record -> summary.addRecord(record, steps, sample, claimBounds);
         };
         StreamSummary total = new StreamSummary(agentCount);
         total.defects.addAll(source.getRun().listStreams().parallelStream()
@@ -59,22 +63,24 @@ public final class StreamSummary {
         return total;
     }
 
-    private void addRecord(EvidenceRecord record, StepTable steps) {
+    private void addRecord(EvidenceRecord record, StepTable steps, StepSample sample, ClaimBounds claimBounds) {
         int agent = record.id().agent();
         int sequence = Math.toIntExact(record.id().sequence());
         sequencesByAgent.getBits(agent).set(sequence);
         int step = record.getStep();
         if (step >= 0) {
             steps.addEvent(step, record.event());
+            sample.addRecord(step, record);
         }
         if (!(record.event() instanceof Attempt attempt)) {
-            addOtherRecord(record);
+            addOtherRecord(record, claimBounds);
         } else if (attempt.sender().isEngineHost()) {
+            attemptTicksByHost.getBits(attempt.sender().host()).set((int) (record.timeNs() / TICK_NS));
             addRequestTime(agent, record.timeNs());
         }
     }
 
-    private void addOtherRecord(EvidenceRecord record) {
+    private void addOtherRecord(EvidenceRecord record, ClaimBounds claimBounds) {
         int agent = record.id().agent();
         switch (record.event()) {
             case AckAnomaly anomaly -> {
@@ -90,6 +96,7 @@ public final class StreamSummary {
                         .set(Math.toIntExact(record.id().sequence()));
                 addInvalidRequest(record.id(), request);
             }
+            case WorkflowNamed naming -> claimBounds.addRecord(naming, record.timeNs());
             case ClaimEvent _, AttemptRefused _, AbortedRequest _, LatencySample _ -> {}
             default -> runRecords.add(record);
         }
@@ -112,6 +119,7 @@ public final class StreamSummary {
         sequencesByAgent.addAll(other.sequencesByAgent);
         invalidSequencesByAgent.addAll(other.invalidSequencesByAgent);
         slowAckSecondsByHost.addAll(other.slowAckSecondsByHost);
+        attemptTicksByHost.addAll(other.attemptTicksByHost);
         other.firstInvalidRequests.forEach(this::addInvalidRequest);
         for (int agent = 0; agent < lastRequestNsByAgent.length; agent++) {
             addRequestTime(agent, other.lastRequestNsByAgent[agent]);
@@ -143,6 +151,22 @@ public final class StreamSummary {
 
     List<EvidenceRecord> getRunRecords() {
         return runRecords;
+    }
+
+    /** Splits {@code period} at the attempts of {@code host}. Their times are rounded, so consecutive parts overlap. */
+    public List<TimeRange> listPeriodsWithoutAttempts(int host, TimeRange period) {
+        List<TimeRange> parts = new ArrayList<>();
+        long startNs = period.minNs();
+        for (int tick : attemptTicksByHost
+                .streamBits(host)
+                .dropWhile(tick -> tick * TICK_NS < period.minNs())
+                .takeWhile(tick -> (tick + 1) * TICK_NS <= period.maxNs())
+                .toArray()) {
+            parts.add(new TimeRange(startNs, (tick + 1) * TICK_NS));
+            startNs = tick * TICK_NS;
+        }
+        parts.add(new TimeRange(startNs, period.maxNs()));
+        return parts;
     }
 
     /** Lists the whole seconds in which {@code host} was waiting for an ack that was not prompt. */

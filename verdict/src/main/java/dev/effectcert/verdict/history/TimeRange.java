@@ -71,7 +71,7 @@ public record TimeRange(long minNs, long maxNs) {
         return new TimeRange(minNs + offsetNs, maxNs + offsetNs);
     }
 
-    TimeRange intersectRange(TimeRange other) {
+    public TimeRange intersectRange(TimeRange other) {
         return new TimeRange(Math.max(minNs, other.minNs), Math.min(maxNs, other.maxNs));
     }
 }

@@ -20,6 +20,9 @@ import java.util.Map;
  * @param fencesCommits whether the store refuses a displaced owner's completion
  * @param hasLocalOutbox whether a host saves each delivery on its disk, from which its next incarnation sends it
  * @param enqueuesFromBody whether dependent steps become claimable before the step's completion is written
+ * @param watchesSteps whether a host keeps a long poll open while it runs a step
+ * @param showsWorkflowIds whether the proxy can read workflow ids in the store's protocol
+ * @param healthLatencyNs how long a running host takes over a health check
  * @param requestTimeoutNs how long a host waits for the store, beyond the duration of a long poll
  * @param pollIntervalNs the time between polls, or the duration of a long poll
  */
@@ -39,6 +42,9 @@ record EngineDesign(
         boolean derivesDeliveryIdFromStep,
         boolean isHealthyWhileDraining,
         boolean usesLongPolls,
+        boolean watchesSteps,
+        boolean showsWorkflowIds,
+        long healthLatencyNs,
         long takeoverTimeoutNs,
         long ackTimeoutNs,
         long heartbeatIntervalNs,
@@ -120,6 +126,9 @@ record EngineDesign(
                 random.drawBoolean(0.3),
                 random.drawBoolean(0.6),
                 usesLongPolls,
+                random.drawBoolean(0.2),
+                random.drawBoolean(0.6),
+                random.drawBoolean(0.1) ? random.drawDelayNs(100, 1500) : 0,
                 takeoverTimeoutNs,
                 random.drawElement(List.of(500, 1000, 2000)) * MILLISECOND_NS,
                 takeoverTimeoutNs / random.drawInteger(3, 5),
@@ -151,9 +160,9 @@ record EngineDesign(
         return leaseScope == LeaseScope.HOST;
     }
 
-    /** A host's lease may be one heartbeat interval old when it claims a step, which the manifest allows for. */
+    /** The lease of a host or a workflow may be one heartbeat interval old when it claims a step, which the manifest allows for. */
     long getLeaseDurationNs() {
-        return takeoverTimeoutNs + (hasHostLease() && !renewsOnClaim ? heartbeatIntervalNs : 0);
+        return takeoverTimeoutNs + (leaseScope != LeaseScope.STEP && !renewsOnClaim ? heartbeatIntervalNs : 0);
     }
 
     Manifest createManifest() {

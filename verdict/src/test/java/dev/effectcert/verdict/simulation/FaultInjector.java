@@ -11,6 +11,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Fault.Anchor;
 import dev.effectcert.plan.Fault.Role;
 import dev.effectcert.verdict.simulation.Gateway.AnchorHit;
+import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +94,7 @@ final class FaultInjector implements Gateway.AnchorListener {
         private final Fault fault;
         private final Host host;
         private final AnchorHit hit;
+        private final long startNs = context.getTimeNs();
         private boolean hasLanded;
         private boolean isAnchorHeld;
 
@@ -217,6 +219,17 @@ final class FaultInjector implements Gateway.AnchorListener {
         }
 
         private void endFault() {
+            if (hasLanded) {
+                context.truth()
+                        .incidents
+                        .addIncident(
+                                Exposure.FAULT,
+                                host == null
+                                        ? Incidents.ALL_HOSTS
+                                        : host.getWorker().process.sender.host(),
+                                startNs,
+                                context.getTimeNs());
+            }
             recordEvent(
                     hasLanded ? new FaultHealed(fault.id()) : new FaultSkipped(fault.id(), SkipReason.NOT_CONFIRMED));
             if (host != null) {

@@ -198,6 +198,12 @@ final class Gateway {
 
         private void resolveAck(AckOutcome anomaly) {
             if (unackedRecord != null && anomaly != null) {
+                if (anomaly == AckOutcome.CONNECTION_CLOSED
+                        || context.getTimeNs() - readNs >= context.design().ackTimeoutNs()) {
+                    context.truth()
+                            .incidents
+                            .addIncident(Incidents.Exposure.FAULT, sender.host(), readNs, context.getTimeNs());
+                }
                 context.recordHostEvent(
                         sender, new AckAnomaly(step, sender, unackedRecord, anomaly, context.getTimeNs() - readNs));
             }

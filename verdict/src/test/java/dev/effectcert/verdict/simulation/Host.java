@@ -6,11 +6,14 @@ import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.simulation.Grant.Delivery;
+import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.ArrayList;
 import java.util.List;
 
 /** An agent's supervisor of one host: it starts incarnations, checks their health and notices their exits. */
 final class Host {
+    static final long MAX_EXIT_DETECTION_MS = 100;
+
     private static final int CHECKS_PER_STALL_THRESHOLD = 3;
 
     final HostNetwork network;
@@ -33,6 +36,10 @@ final class Host {
         this.server = server;
         this.gateway = gateway;
         network = new HostNetwork(context);
+        // A long poll for work looks like a grant whose reply is late.
+        if (context.design().healthLatencyNs() > 0 || context.design().usesLongPolls()) {
+            context.truth().incidents.addIncident(Exposure.NOISE, index, 0, Long.MAX_VALUE);
+        }
     }
 
     Worker getWorker() {
@@ -68,7 +75,7 @@ final class Host {
     void watchExit(boolean isRequested, Runnable onRecorded) {
         Sender sender = worker.process.sender;
         worker.process.addExitListener(() -> context.loop()
-                .scheduleAction(context.random().drawDelayNs(0.5, 100), () -> {
+                .scheduleAction(context.random().drawDelayNs(0.5, MAX_EXIT_DETECTION_MS), () -> {
                     recordStall(sender);
                     isReady = false;
                     context.recordHostEvent(sender, new HostExited(sender, 137, isRequested));
@@ -79,7 +86,7 @@ final class Host {
     private void checkHealth(Worker checked) {
         context.loop().scheduleAction(context.getStallThresholdNs() / CHECKS_PER_STALL_THRESHOLD, () -> {
             long sentNs = context.getTimeNs();
-            checked.process.runAction(() -> {
+            checked.process.scheduleAction(context.design().healthLatencyNs(), () -> {
                 if (!checked.isStopping() || context.design().isHealthyWhileDraining()) {
                     recordStall(checked.process.sender);
                     stallStartNs = Math.max(sentNs, stallStartNs);

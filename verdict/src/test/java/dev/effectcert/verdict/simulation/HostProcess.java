@@ -1,8 +1,11 @@
 package dev.effectcert.verdict.simulation;
 
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One incarnation of a host. Its actions wait while it is paused, and are discarded once it has exited. */
 final class HostProcess {
@@ -13,6 +16,7 @@ final class HostProcess {
     private final Context context;
     private final HoldQueue pauses = new HoldQueue();
     private final List<Runnable> exitListeners = new ArrayList<>();
+    private final Set<Integer> namedWorkflows = new HashSet<>();
     private boolean isAlive = true;
 
     HostProcess(Context context, Sender sender) {
@@ -34,6 +38,13 @@ final class HostProcess {
 
     void scheduleAction(long delayNs, Runnable action) {
         context.loop().scheduleAction(delayNs, () -> runAction(action));
+    }
+
+    /** Called when a request or a reply of this process concerns {@code workflow}. */
+    void noteWorkflowId(int workflow) {
+        if (context.design().showsWorkflowIds() && namedWorkflows.add(workflow)) {
+            context.recordHostEvent(sender, new WorkflowNamed(workflow, sender, 0));
+        }
     }
 
     HoldQueue getPauses() {

@@ -10,8 +10,9 @@ import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Status;
-import dev.effectcert.verdict.simulation.VisibleViolations.Rule;
+import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,9 +40,7 @@ record JudgedHistory(
     private static final Set<Requirement> JUDGED_REQUIREMENTS =
             EnumSet.of(Requirement.SINGLE_EFFECT, Requirement.NO_LOST_EFFECT, Requirement.STABLE_IDENTITY);
 
-    /** @param visibleRule why the records alone show a violation */
-    record JudgedStep(
-            int step, int effectCount, boolean isViolated, Optional<Rule> visibleRule, List<Finding> findings) {
+    record JudgedStep(int step, int effectCount, boolean isViolated, Exposure exposure, List<Finding> findings) {
         Outcome getOutcome() {
             return computeOutcome(findings.stream());
         }
@@ -80,19 +79,22 @@ record JudgedHistory(
 
     private static JudgedStep judgeStep(Context context, int step, List<Finding> findings) {
         int effectCount = context.truth().countEffects(step);
+        boolean mayBeExcused = effectCount == 0
+                ? context.design().isAtMostOnce()
+                : context.design().isEffectivelyOnce();
         return new JudgedStep(
                 step,
                 effectCount,
                 context.truth().isViolated(step),
-                effectCount == 1 ? Optional.empty() : new VisibleViolations(context, step).findRule(),
+                mayBeExcused ? context.truth().findExposure(step) : Exposure.NONE,
                 findings.stream().filter(finding -> finding.step() == step).toList());
     }
 
     /** Each step is compared by itself, so that a right finding on one step cannot hide a wrong one on another. */
     private static Optional<String> findError(EngineDesign design, JudgedStep step) {
         if (!step.isViolated()) {
-            if (step.visibleRule().isPresent()) {
-                return Optional.of("has no violation, but the simulator's rules find one in its records");
+            if (step.effectCount() != 1 && step.getOutcome() == Outcome.PASS && step.exposure() != Exposure.FAULT) {
+                return Optional.of("was touched by no fault, but the judge excuses it");
             }
             return Optional.of("has no violation, but the judge fails it")
                     .filter(_ -> step.getOutcome() == Outcome.FAIL);
@@ -100,9 +102,15 @@ record JudgedHistory(
         if (design.hasMutation(Mutation.NONE)) {
             return Optional.of("has a violation, although the simulated engine should be correct");
         }
-        return step.visibleRule()
-                .filter(_ -> step.getOutcome() == Outcome.PASS)
-                .map(_ -> "has a visible violation, but the judge passes it");
+        return switch (step.exposure()) {
+            case NONE ->
+                Optional.of("has an undisturbed violation, but the judge does not fail it")
+                        .filter(_ -> step.getOutcome() != Outcome.FAIL);
+            case NOISE ->
+                Optional.of("has a violation beside noise alone, but the judge passes it")
+                        .filter(_ -> step.getOutcome() == Outcome.PASS);
+            case FAULT -> Optional.empty();
+        };
     }
 
     private static Set<String> listFaultNames(Simulation simulation) {
@@ -154,7 +162,12 @@ record JudgedHistory(
         return steps.stream().anyMatch(JudgedStep::isViolated);
     }
 
-    boolean hasVisibleViolation() {
-        return steps.stream().anyMatch(step -> step.visibleRule().isPresent());
+    /** Returns whether the least disturbed violation has {@code exposure}. */
+    boolean hasViolationWith(Exposure exposure) {
+        return steps.stream()
+                .filter(JudgedStep::isViolated)
+                .map(JudgedStep::exposure)
+                .min(Comparator.naturalOrder())
+                .equals(Optional.of(exposure));
     }
 }

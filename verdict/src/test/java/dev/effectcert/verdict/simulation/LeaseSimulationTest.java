@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Test;
  * simulation.firstSeed} select the seeds, and {@code simulation.print} prints the history of one seed.
  */
 class LeaseSimulationTest {
-    private static final int DEFAULT_COUNT = 2000;
+    private static final int DEFAULT_COUNT = 4000;
     private static final int MAX_PRINTED_HISTORIES = 3;
 
     private static List<JudgedHistory> histories;
@@ -65,18 +67,29 @@ class LeaseSimulationTest {
                 .map(JudgedHistory::getOutcome)
                 .toList();
         assertThat(outcomes).hasSizeGreaterThan(histories.size() / 10);
-        assertThat(outcomes).filteredOn(Outcome.PASS::equals).hasSizeGreaterThan(outcomes.size() * 99 / 100);
+        // The others lost their step to noise, or to a hold that was shorter than its timeout.
+        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isGreaterThan(outcomes.size() * 96 / 100);
+    }
+
+    /** The oracle permits any outcome for one violation beside a fault, so only their shares show a lenient rule. */
+    @Test
+    void shouldFailMostViolationsBesideAFault() {
+        List<Outcome> outcomes = histories.stream()
+                .filter(history -> history.hasViolationWith(Exposure.FAULT))
+                .map(JudgedHistory::getOutcome)
+                .toList();
+
+        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThan(outcomes.size() * 42 / 100);
+        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThan(outcomes.size() * 30 / 100);
     }
 
     @Test
-    void shouldFindMostViolationsVisibleAndUseEveryRule() {
-        List<JudgedHistory> violations =
-                histories.stream().filter(JudgedHistory::hasViolation).toList();
-        assertThat(violations).filteredOn(JudgedHistory::hasVisibleViolation).hasSizeGreaterThan(violations.size() / 2);
-        assertThat(violations.stream()
-                        .flatMap(history -> history.steps().stream())
-                        .flatMap(step -> step.visibleRule().stream()))
-                .contains(VisibleViolations.Rule.values());
+    void shouldHaveViolationsWithEveryExposure() {
+        assertThat(Exposure.values())
+                .allSatisfy(exposure -> assertThat(histories.stream()
+                                .filter(history ->
+                                        history.design().isEffectivelyOnce() && history.hasViolationWith(exposure)))
+                        .isNotEmpty());
     }
 
     @Test

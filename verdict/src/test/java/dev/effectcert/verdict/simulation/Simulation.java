@@ -6,6 +6,7 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
@@ -79,6 +80,16 @@ final class Simulation {
         runUntil(this::areHostsReady);
 
         runWorkflows(Phase.CONTROLS, Purpose.CONTROL);
+        for (int control = 0; control < 2; control++) {
+            context.log()
+                    .recordEvent(
+                            0,
+                            new RequestsProfiled(
+                                    new Sender(control, 1),
+                                    control,
+                                    List.of("heartbeat", "claim"),
+                                    List.of(StoreClient.WATCH_SHAPE)));
+        }
         runWorkflows(Phase.LOAD, Purpose.LOAD);
         recordOnAllAgents(new PhaseStarted(Phase.HEALING));
         faults.skipPendingFaults();

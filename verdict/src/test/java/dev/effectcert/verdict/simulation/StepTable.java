@@ -144,6 +144,7 @@ final class StepTable {
         // The predecessor's fate is decided first, because it can share the lease that this claim renews.
         var grant = new Grant(row.step, owner, lease, row.delivery, row.grant != null && !row.grant.owner.isAlive());
         context.truth().noteGrant(grant);
+        owner.noteWorkflowId(context.plan().getWorkflowOfStep(row.step).index());
         if (!design.hasTakeover()) {
             lease.extendUntil(Long.MAX_VALUE);
         } else if (design.renewsOnClaim() || hasExpired(lease)) {

@@ -1,16 +1,19 @@
 package dev.effectcert.verdict.simulation;
 
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Carries a process's requests through its agent's proxy to the store, and records their waits as the proxy does. */
 final class StoreClient {
-    static final String LONG_POLL_SHAPE = "long poll";
+    static final String WATCH_SHAPE = "watch";
+    private static final String LONG_POLL_SHAPE = "long poll";
 
     private final Context context;
     private final HostProcess process;
@@ -39,6 +42,20 @@ final class StoreClient {
 
     void sendLongPoll(LongPoll<Optional<Grant>> poll, Consumer<Optional<Grant>> onReply, Runnable onFailure) {
         new Call<>(LONG_POLL_SHAPE, context.design().pollIntervalNs(), poll, onReply, onFailure).startCall();
+    }
+
+    /** Keeps a request waiting in the store for as long as {@code isRunning} holds. */
+    void watchStep(BooleanSupplier isRunning) {
+        if (isRunning.getAsBoolean()) {
+            Runnable watchAgain = () -> scheduleRetry(() -> watchStep(isRunning));
+            new Call<Boolean>(
+                            WATCH_SHAPE,
+                            2 * context.design().takeoverTimeoutNs(),
+                            mayWait -> Optional.of(true).filter(_ -> !mayWait || !isRunning.getAsBoolean()),
+                            _ -> watchAgain.run(),
+                            watchAgain)
+                    .startCall();
+        }
     }
 
     void scheduleRetry(Runnable action) {
@@ -179,6 +196,12 @@ final class StoreClient {
 
         @Override
         public void resetConnection() {
+            if (isWaiting) {
+                context.runOnAgent(
+                        process.sender,
+                        () -> context.recordHostEvent(
+                                process.sender, new ConnectionClosed(process.sender, true, false)));
+            }
             reply = Optional.empty();
             sendReply();
         }
@@ -196,6 +219,13 @@ final class StoreClient {
         }
 
         private void endWait() {
+            if (isWaiting
+                    && pollDurationNs == 0
+                    && context.getTimeNs() - waitStartNs >= context.design().takeoverTimeoutNs()) {
+                context.truth()
+                        .incidents
+                        .addIncident(Incidents.Exposure.FAULT, getHost(), waitStartNs, context.getTimeNs());
+            }
             if (isWaiting) {
                 recordWait();
                 isWaiting = false;

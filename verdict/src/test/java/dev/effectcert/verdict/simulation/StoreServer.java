@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.simulation;
 
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -87,7 +88,17 @@ final class StoreServer {
         pendingRequests.clear();
     }
 
+    void closeConnections(int host) {
+        for (Request request : List.copyOf(pendingRequests)) {
+            if (request.getHost() == host) {
+                pendingRequests.remove(request);
+                request.resetConnection();
+            }
+        }
+    }
+
     void restartServer() {
+        context.log().recordEvent(0, new ServiceStarting("store"));
         isUp = true;
         if (context.design().hasMutation(Mutation.REOPENED_AFTER_RESTART)) {
             context.loop().scheduleAction(context.random().drawDelayNs(10, 5000), table::reopenCompletedWorkflows);

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.simulation;
 
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -19,7 +20,7 @@ record SummaryTable(List<JudgedHistory> histories) {
         text.append("| Histories | Count | fail | blocked | pass | Blocked share |\n|---|---|---|---|---|---|\n");
         Predicate<JudgedHistory> isCorrect = JudgedHistory::isCorrectEngine;
         Predicate<JudgedHistory> hasViolation = JudgedHistory::hasViolation;
-        Predicate<JudgedHistory> isVisible = JudgedHistory::hasVisibleViolation;
+
         text.append(formatRow("Correct engine", isCorrect));
         for (Guarantee guarantee : Guarantee.values()) {
             text.append(formatRow(
@@ -30,21 +31,20 @@ record SummaryTable(List<JudgedHistory> histories) {
                 .append(formatRow(
                         "Correct engine, with an abandonment", isCorrect.and(JudgedHistory::hasMissingEffect)))
                 .append(formatRow(
-                        "Mutant, no violation", isCorrect.or(hasViolation).negate()))
-                .append(formatRow("Mutant, visible violation", isVisible))
-                .append(formatRow("Mutant, other violation", hasViolation.and(isVisible.negate())))
-                .append(
-                        "\n| Mutant | Histories | Violating | Visible: fail/blocked/pass | Other: fail/blocked/pass |\n")
-                .append("|---|---|---|---|---|\n");
+                        "Mutant, no violation", isCorrect.or(hasViolation).negate()));
+        for (Exposure exposure : Exposure.values()) {
+            text.append(formatRow(
+                    "Violation, exposure " + formatName(exposure), history -> history.hasViolationWith(exposure)));
+        }
+        text.append("\n| Mutant | Histories | Violating | fail/blocked/pass |\n|---|---|---|---|\n");
         for (Mutation mutation : Mutation.values()) {
             Predicate<JudgedHistory> isMutant = history -> history.design().hasMutation(mutation);
-            text.append("| %s | %s | %s | %s | %s |%n"
+            text.append("| %s | %s | %s | %s |%n"
                     .formatted(
                             formatName(mutation),
                             countHistories(isMutant),
                             countHistories(isMutant.and(hasViolation)),
-                            formatOutcomes(isMutant.and(isVisible), "/"),
-                            formatOutcomes(isMutant.and(hasViolation).and(isVisible.negate()), "/")));
+                            formatOutcomes(isMutant.and(hasViolation), "/")));
         }
         return text.toString();
     }

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.simulation;
 
+import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +13,11 @@ import java.util.Set;
  * incomplete and each earlier execution has been lost. It knows no mutation, and reads no record.
  */
 final class Truth {
+    final Incidents incidents = new Incidents();
+
     private final EventLoop loop;
+    private final Map<Integer, Long> submissionTimesNs = new HashMap<>();
+    private final Map<Integer, Long> lastEventTimesNs = new HashMap<>();
     private final EngineDesign design;
     private final Map<Integer, List<Grant>> grantsByStep = new HashMap<>();
     /** Whether a grant was lost. The first entry is final, so a loss after its successor began does not count. */
@@ -59,6 +64,30 @@ final class Truth {
 
     void noteAttempt(Grant grant) {
         witnessedGrants.add(grant);
+        lastEventTimesNs.put(grant.step, loop.getTimeNs());
+    }
+
+    void noteSubmission(int step) {
+        submissionTimesNs.putIfAbsent(step, loop.getTimeNs());
+    }
+
+    void noteReportedCompletion(int step) {
+        lastEventTimesNs.put(step, loop.getTimeNs());
+    }
+
+    /** Returns what happened to the executors of {@code step} during its workflow. Any host can have abandoned it. */
+    Exposure findExposure(int step) {
+        List<Grant> grants = listWitnessedGrants(step);
+        long startNs = submissionTimesNs.get(step);
+        long endNs = lastEventTimesNs.get(step);
+        if (design.expiry() == EngineDesign.Expiry.STEP_TIMEOUT && endNs - startNs >= design.takeoverTimeoutNs()) {
+            return Exposure.FAULT;
+        }
+        // A promptly detected exit leaves the same record as an earlier one that was detected late.
+        return incidents.findExposure(
+                host -> grants.isEmpty() || grants.stream().anyMatch(grant -> grant.owner.sender.host() == host),
+                startNs,
+                endNs + Host.MAX_EXIT_DETECTION_MS * RandomSource.MILLISECOND_NS);
     }
 
     void noteCompletion(int step) {

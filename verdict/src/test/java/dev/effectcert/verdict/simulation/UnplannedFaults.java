@@ -3,6 +3,7 @@ package dev.effectcert.verdict.simulation;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,9 @@ final class UnplannedFaults {
         SLOW_WITNESS,
         HOST_STALL,
         AGENT_STALL,
+        /** Every agent stalls again and again. */
+        LAB_STALLS,
+        CLOSED_CONNECTIONS,
         HOST_EXIT,
         SERVICE_EXIT
     }
@@ -70,6 +74,7 @@ final class UnplannedFaults {
             return;
         }
         appliedKinds.add(kind);
+        addIncident(kind, index, durationNs);
         switch (kind) {
             case SLOW_STORE -> server.delayRequests(durationNs, _ -> true);
             case SLOW_STORE_FOR_HOST -> server.delayRequests(durationNs, request -> request.getHost() == index);
@@ -80,6 +85,18 @@ final class UnplannedFaults {
             case SLOW_WITNESS -> gateway.delayAcks(durationNs);
             case HOST_STALL -> holdQueue(host.getWorker().process.getPauses(), durationNs);
             case AGENT_STALL -> stallAgent(Workload.getAgent(index), durationNs);
+            case LAB_STALLS -> {
+                for (int part = 0; part < 4; part++) {
+                    context.loop()
+                            .scheduleAction(
+                                    part * durationNs / 4,
+                                    () -> Workload.GROUPS.forEach(group -> stallAgent(group.index(), durationNs / 5)));
+                }
+            }
+            case CLOSED_CONNECTIONS -> {
+                server.delayRequests(durationNs, request -> request.getHost() == index);
+                context.loop().scheduleAction(durationNs / 10, () -> server.closeConnections(index));
+            }
             case HOST_EXIT -> {
                 host.isReserved = true;
                 host.watchExit(false, () -> host.startProcess(() -> host.isReserved = false));
@@ -87,6 +104,23 @@ final class UnplannedFaults {
             }
             case SERVICE_EXIT -> restartService(durationNs);
         }
+    }
+
+    /** A delay is a fault once it outlasts a declared timeout. Delays add up, so {@link Gateway} and {@link StoreClient} decide that. */
+    private void addIncident(Kind kind, int host, long durationNs) {
+        boolean isFault = kind == Kind.HOST_EXIT || kind == Kind.SERVICE_EXIT || kind == Kind.CLOSED_CONNECTIONS;
+        int target = switch (kind) {
+            case SLOW_STORE_FOR_HOST, SLOW_REPLIES_FOR_HOST, HOST_STALL, HOST_EXIT, CLOSED_CONNECTIONS -> host;
+            case SLOW_STORE, SLOW_HEARTBEATS, SLOW_WITNESS, AGENT_STALL, LAB_STALLS, SERVICE_EXIT ->
+                Incidents.ALL_HOSTS;
+        };
+        context.truth()
+                .incidents
+                .addIncident(
+                        isFault ? Exposure.FAULT : Exposure.NOISE,
+                        target,
+                        context.getTimeNs(),
+                        context.getTimeNs() + durationNs);
     }
 
     private void holdQueue(HoldQueue queue, long durationNs) {

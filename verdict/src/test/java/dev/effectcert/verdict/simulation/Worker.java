@@ -180,6 +180,7 @@ final class Worker {
         if (!isStopping || design.shutdown() == Shutdown.DRAIN) {
             var run = new StepRun(context, this, grant);
             runs.add(run);
+            store.watchStep(() -> design.watchesSteps() && runs.contains(run));
             run.runStep();
         }
     }

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.history.RunHistory;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ final class WorkflowDriver {
     }
 
     void startWorkflow() {
+        RunHistory.streamSteps(workflow).forEach(context.truth()::noteSubmission);
         submitWorkflow(() -> {
             if (workflow.awaitsDispatch()) {
                 dispatchStep();
@@ -82,6 +84,7 @@ final class WorkflowDriver {
         Consumer<Optional<List<Integer>>> onStatus = completion -> completion.ifPresentOrElse(
                 abandonedSteps -> {
                     isComplete = true;
+                    RunHistory.streamSteps(workflow).forEach(context.truth()::noteReportedCompletion);
                     context.log()
                             .recordEvent(workflow.group(), new WorkflowCompleted(workflow.index(), abandonedSteps));
                 },
@@ -108,7 +111,10 @@ final class WorkflowDriver {
         worker.process.addExitListener(() -> call.finishCall(retry));
         worker.process.runAction(() -> worker.store.sendRequest(
                 shape,
-                () -> transaction.apply(worker.table),
+                () -> {
+                    worker.process.noteWorkflowId(workflow.index());
+                    return transaction.apply(worker.table);
+                },
                 result -> context.sendMessage(() -> call.finishCall(() -> onResponse.accept(result))),
                 () -> call.finishCall(retry)));
     }

@@ -2,9 +2,11 @@ package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.verdict.history.TimeRange;
 
-/** How doubt in the evidence is resolved. A pass needs a proven loss, and a fail needs that none is even possible. */
-enum Certainty {
+/** What a search for a match may assume. A pass needs a proven loss, and a fail needs that none is even possible. */
+public enum Certainty {
+    /** Only facts count, and each uncertain time has its less favorable value. */
     PROVEN,
+    /** Noise counts too, and each uncertain time has its more favorable value. */
     POSSIBLE;
 
     /** Selects from the bounds of a time before which no loss counts. */
@@ -15,13 +17,5 @@ enum Certainty {
     /** Selects from the bounds of a time after which no loss counts. */
     long selectDeadlineNs(TimeRange bounds) {
         return this == POSSIBLE ? bounds.maxNs() : bounds.minNs();
-    }
-
-    /**
-     * Returns the shortest interruption that can make {@code timeoutNs} expire. The rest of it passes unrecorded: since
-     * the lease's last renewal, or in delays that are too short to record.
-     */
-    long computeMinimumInterruptionNs(long timeoutNs) {
-        return timeoutNs / (this == POSSIBLE ? 4 : 2);
     }
 }

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Selects what touched one executor of a step, and puts it on that executor's clock. */
+/** Selects what touched one executor of a step, and puts it on that executor's clock. A proof gets no noise. */
 final class DisturbanceSelector {
     private final RunHistory history;
     private final StepRecords step;
@@ -36,39 +36,44 @@ final class DisturbanceSelector {
 
     /** Leaves out what ended too long before {@code claimNs} to have aged a lease. */
     List<Disturbance> selectDisturbances(Sender executor, int agent, long claimNs, List<Recorded<Attempt>> attempts) {
-        long fromNs = claimNs - timeouts.getSettlementNs();
-        long toNs = lastRecordNsByAgent.computeIfAbsent(agent, this::findLastRecordNs);
+        TimeRange window = new TimeRange(
+                claimNs - timeouts.getSettlementNs(),
+                lastRecordNsByAgent.computeIfAbsent(agent, this::findLastRecordNs));
         Stream<Disturbance> ofExecutor = Stream.of(
                         history.disturbances().streamForHost(executor.host(), agent),
-                        step.listHolds().stream(),
-                        history.serviceDelays().streamDelays(executor, fromNs, toNs),
+                        step.listHolds().stream()
+                                .filter(hold -> hold.kind() != Kind.GATE_HOLD)
+                                .map(claim -> history.disturbances().overlapsAgentStall(claim)
+                                        ? claim.withKind(Kind.SLOW_CLAIM)
+                                        : claim),
+                        history.links().streamForSender(executor, window.minNs(), window.maxNs()),
                         streamPeerExits(executor))
                 .flatMap(Function.identity())
-                .filter(disturbance -> disturbance.sender() == null || executor.equals(disturbance.sender()));
-        List<Disturbance> disturbances = Stream.concat(
-                        ofExecutor,
-                        attempts.stream().flatMap(attempt -> Stream.ofNullable(anomalies.get(attempt.id()))))
                 .filter(disturbance ->
-                        certainty == Certainty.POSSIBLE || disturbance.kind().isConfirmed())
+                        disturbance.agent() != agent || disturbance.period().overlapsRange(window))
+                .filter(disturbance -> disturbance.sender() == null || executor.equals(disturbance.sender()));
+        Stream<Disturbance> ofAttempts = Stream.concat(
+                attempts.stream().flatMap(attempt -> Stream.ofNullable(anomalies.get(attempt.id()))),
+                attempts.isEmpty()
+                        ? Stream.empty()
+                        : step.streamRefusals(attempts.getFirst().event().executionId()));
+        return Stream.concat(ofExecutor, ofAttempts)
+                .filter(disturbance ->
+                        certainty == Certainty.POSSIBLE || !disturbance.kind().isNoise())
                 .map(disturbance -> convertDisturbance(disturbance, agent))
                 .filter(disturbance -> disturbance.period().getLengthNs() >= 0
-                        && disturbance.period().maxNs() >= fromNs)
+                        && disturbance.period().overlapsRange(window))
+                .flatMap(disturbance -> disturbance.kind() == Kind.HOST_STALL
+                        ? splitStall(disturbance, executor)
+                        : Stream.of(disturbance))
                 .toList();
-        return certainty == Certainty.POSSIBLE ? disturbances : removeShutdownStalls(disturbances);
     }
 
-    /** A draining host may have closed its server, so its failed health checks do not prove that it was starved. */
-    private List<Disturbance> removeShutdownStalls(List<Disturbance> disturbances) {
-        // A stall is measured from the last check that succeeded.
-        long shutdownNs = disturbances.stream()
-                .filter(stop -> stop.kind() == Kind.STOP)
-                .mapToLong(stop -> stop.period().minNs() - timeouts.stallNs())
-                .reduce(TimeRange.INFINITY_NS, Math::min);
-        return disturbances.stream()
-                .filter(stall -> stall.kind() != Kind.STALL
-                        || stall.sender() == null
-                        || stall.period().minNs() < shutdownNs)
-                .toList();
+    /** A host that sent any effect during a gap in its health checks was running then. */
+    private Stream<Disturbance> splitStall(Disturbance stall, Sender executor) {
+        return history.streams().listPeriodsWithoutAttempts(executor.host(), stall.period()).stream()
+                .filter(period -> period.equals(stall.period()) || period.getLengthNs() >= timeouts.stallNs())
+                .map(stall::withPeriod);
     }
 
     /** Nothing after the step's last attempt can precede one of its executions. */
@@ -82,18 +87,16 @@ final class DisturbanceSelector {
                 .orElse(TimeRange.INFINITY_NS);
     }
 
-    /** Hosts that have peer links and no service keep their state on each other. With a service, they still may. */
     private Stream<Disturbance> streamPeerExits(Sender executor) {
         Manifest manifest = history.run().manifest();
-        if (!manifest.capabilities().contains(Capability.PEER_LINKS)
-                || (certainty == Certainty.PROVEN && !manifest.services().isEmpty())) {
+        if (!manifest.capabilities().contains(Capability.PEER_LINKS)) {
             return Stream.empty();
         }
         return history.disturbances()
-                .streamAll()
-                .filter(exit -> exit.kind() == Kind.EXIT && !executor.equals(exit.sender()))
+                .streamHostExits()
+                .filter(exit -> !executor.equals(exit.sender()))
                 .map(exit -> new Disturbance(
-                        Kind.BROKEN_LINK,
+                        manifest.services().isEmpty() ? Kind.PEER_EXIT : Kind.PEER_EXIT_BESIDE_SERVICE,
                         null,
                         exit.agent(),
                         new TimeRange(
@@ -106,13 +109,15 @@ final class DisturbanceSelector {
         TimeRange period = disturbance.period();
         TimeRange start = new TimeRange(period.minNs(), period.minNs() + disturbance.doubtNs());
         TimeRange end = new TimeRange(period.maxNs(), period.maxNs());
+        // This kind rules claims out, so only its proven part may count.
+        Certainty bounds = disturbance.kind() == Kind.SERVICES_DOWN ? Certainty.PROVEN : certainty;
         return new Disturbance(
                 disturbance.kind(),
                 disturbance.sender(),
                 agent,
                 new TimeRange(
-                        certainty.selectStartNs(history.clocks().convertRange(start, disturbance.agent(), agent)),
-                        certainty.selectDeadlineNs(history.clocks().convertRange(end, disturbance.agent(), agent))),
+                        bounds.selectStartNs(history.clocks().convertRange(start, disturbance.agent(), agent)),
+                        bounds.selectDeadlineNs(history.clocks().convertRange(end, disturbance.agent(), agent))),
                 disturbance.records());
     }
 }

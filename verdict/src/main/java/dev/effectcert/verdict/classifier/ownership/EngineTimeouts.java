@@ -2,6 +2,7 @@ package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.TimeRange;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -11,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * The least time that each declared timeout takes on an agent's clock. One that is not declared is infinite.
  *
  * @param stallNs a shorter stall or late ack leaves no record
+ * @param hasConnectionOwnership whether an owner keeps its step for as long as its connection lives, and has no lease
  */
-public record EngineTimeouts(long takeoverNs, long ackNs, long stepNs, long recoveryNs, long stallNs) {
+public record EngineTimeouts(
+        long takeoverNs, long ackNs, long stepNs, long recoveryNs, long stallNs, boolean hasConnectionOwnership) {
     /** An engine's timers round, and its clocks drift, so a timeout may end early by 1 part in this many. */
     private static final long TOLERANCE_DIVISOR = 50;
 
@@ -23,7 +26,8 @@ public record EngineTimeouts(long takeoverNs, long ackNs, long stepNs, long reco
                 applyTolerance(timings.ackTimeout()),
                 applyTolerance(timings.stepTimeout()),
                 timings.recoveryDeadline().toNanos(),
-                plan.getStallThreshold().toNanos());
+                plan.getStallThreshold().toNanos(),
+                plan.getManifest().hasConnectionOwnership());
     }
 
     private static long applyTolerance(@Nullable Duration timeout) {
@@ -34,17 +38,21 @@ public record EngineTimeouts(long takeoverNs, long ackNs, long stepNs, long reco
                         TimeUnit.NANOSECONDS.convert(timeout.minus(timeout.dividedBy(TOLERANCE_DIVISOR))));
     }
 
-    /** Returns these timeouts with the shortest {@code stepTimeout} that the manifest could declare. */
-    public EngineTimeouts withShortestStepTimeout() {
-        return new EngineTimeouts(takeoverNs, ackNs, takeoverNs, recoveryNs, stallNs);
-    }
-
     boolean hasTakeover() {
         return takeoverNs < TimeRange.INFINITY_NS;
+    }
+
+    boolean hasLease() {
+        return hasTakeover() && !hasConnectionOwnership;
     }
 
     /** Returns the time that a healthy executor has to record a step's completion. */
     long getSettlementNs() {
         return hasTakeover() ? takeoverNs : recoveryNs;
+    }
+
+    /** Returns the time by which a record normally follows its event at most. */
+    long getRecordDelayNs() {
+        return stallNs / Disturbance.RECORD_DELAY_DIVISOR;
     }
 }

@@ -1,13 +1,15 @@
 package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.verdict.history.Disturbance;
+import dev.effectcert.verdict.history.TimeRange;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The question that each {@link LossRule} answers: could {@code owner} have lost the step to {@code successor}?
  *
  * @param claimNs the earliest claim of {@code owner}, given its predecessors' losses
- * @param deadlineNs when the first of the later executions began, or infinity if that is not yet known
+ * @param deadlineNs when the first of the later executions began
  * @param successor null if the step was abandoned
  */
 record Handover(
@@ -17,13 +19,31 @@ record Handover(
         @Nullable Sender successor,
         EngineTimeouts timeouts,
         Certainty certainty) {
-
-    boolean isOnSameHost() {
-        return successor != null && successor.host() == owner.executor().host();
+    /** Returns whether the owner itself ran the step again, for which it needs no claim. */
+    boolean isRerunByOwner() {
+        return owner.executor().equals(successor);
     }
 
-    /** Returns the earliest time at which the owner's body can have been running. */
-    long getRunningSinceNs() {
-        return owner.attemptTimesNs().isEmpty() ? claimNs : owner.startNs();
+    /** Returns whether the owner was the first to send the previous step, and so may have kept the workflow's lease. */
+    boolean continuesWorkflow() {
+        return claimNs == owner.earliestClaimNs() && owner.dependencyNs().orElse(TimeRange.INFINITY_NS) <= claimNs;
+    }
+
+    boolean needsProof() {
+        return certainty == Certainty.PROVEN;
+    }
+
+    /** Returns the period in which the owner was recording the step's completion, or all of an abandoned execution. */
+    TimeRange findCommitPeriod() {
+        long startNs = owner.attemptTimesNs().isEmpty()
+                ? claimNs
+                : Math.max(claimNs, owner.attemptTimesNs().getFirst());
+        return new TimeRange(startNs, owner.findHealthyPeriodEndNs(timeouts.stallNs()));
+    }
+
+    /** Creates a loss at {@code timeNs}, or at the claim if that is later. */
+    Loss createLoss(Loss.Type type, long timeNs, Disturbance cause) {
+        long lossNs = Math.max(claimNs, timeNs);
+        return new Loss(type, owner.executor(), lossNs, lossNs, cause);
     }
 }

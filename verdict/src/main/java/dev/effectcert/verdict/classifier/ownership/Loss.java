@@ -1,54 +1,51 @@
 package dev.effectcert.verdict.classifier.ownership;
 
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.history.Disturbance;
+import dev.effectcert.verdict.text.Messages;
 
 /**
  * An event that could have ended an execution's ownership, or destroyed its completion record. Times are on the clock
- * of the executor's agent.
+ * of the agent of {@code executor}.
  *
  * @param timeNs the earliest time at which a correct engine could have given the execution up
- * @param nextClaimNs the earliest time at which a successor could then have claimed the step
- * @param record the record that shows it
- * @param isSingleUse whether it can end only one execution of a step. Any other loss takes time to recur
+ * @param nextClaimNs the earliest time at which a successor is taken to have claimed the step, unless it began earlier
  */
-public record Loss(Type type, long timeNs, long nextClaimNs, RecordId record, boolean isSingleUse) {
-    public enum Type {
-        EXIT,
-        STOP,
-        LEASE_EXPIRY,
-        STEP_TIMEOUT,
-        FAILED_ATTEMPT,
-        BROKEN_LINK,
-        SERVICE_CRASH,
-        STORE_TIMEOUT;
+public record Loss(Type type, Sender executor, long timeNs, long nextClaimNs, Disturbance cause) {
+    /**
+     * A kind of loss, which its rule defines.
+     *
+     * @param object what the executor lost, such as "its lease"
+     * @param isAvoidable whether the executor kept its lease, so that it could have retried instead
+     * @param isSingleUse whether one cause can end only one execution of a step. Any other loss takes time to recur
+     */
+    public record Type(String object, boolean isAvoidable, boolean isSingleUse) {
+        static Type createSingleUse(String object) {
+            return new Type(object, false, true);
+        }
 
-        /** Returns whether the executor kept its lease, so that it could have retried instead of running the step again. */
-        public boolean isAvoidable() {
-            return switch (this) {
-                case EXIT, STOP, LEASE_EXPIRY, STEP_TIMEOUT -> false;
-                case FAILED_ATTEMPT, BROKEN_LINK, SERVICE_CRASH, STORE_TIMEOUT -> true;
-            };
+        static Type createRecurring(String object) {
+            return new Type(object, false, false);
+        }
+
+        Type toAvoidable() {
+            return new Type(object, true, isSingleUse);
         }
     }
 
-    static Loss createSingleUse(Type type, long timeNs, Disturbance cause) {
-        return new Loss(type, timeNs, timeNs, cause.records().getFirst(), true);
-    }
-
-    static Loss createRecurring(Type type, long timeNs, Disturbance cause) {
-        return new Loss(type, timeNs, timeNs, cause.records().getFirst(), false);
+    /** Returns a clause, such as "host 0 (incarnation 1) lost its lease through a pause of 3000 ms". */
+    public String formatDescription(Certainty certainty) {
+        return Messages.formatSender(executor) + (certainty == Certainty.PROVEN ? " lost " : " may have lost ")
+                + type.object() + " through " + cause.formatDescription();
     }
 
     Loss withNextClaim(long claimNs) {
-        return new Loss(type, timeNs, Math.max(timeNs, claimNs), record, isSingleUse);
-    }
-
-    boolean isOfAgedLease() {
-        return type == Type.LEASE_EXPIRY && isSingleUse;
+        return new Loss(type, executor, timeNs, Math.max(timeNs, claimNs), cause);
     }
 
     boolean isUsedUpBy(Loss earlier) {
-        return isSingleUse && type == earlier.type && record.equals(earlier.record);
+        return type.isSingleUse()
+                && type.equals(earlier.type)
+                && cause.records().equals(earlier.cause.records());
     }
 }

@@ -2,14 +2,15 @@ package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.history.Clocks;
-import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.history.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * That need not be the order of their records, since a displaced owner may deliver after its successor. One thread
  * uses a matcher, for one search.
  */
-final class LossMatcher {
+public final class LossMatcher {
     /** The search is exponential only if many executions have losses. A step of a correct engine needs a few tries. */
     private static final int MAX_TRIES = 20_000;
 
@@ -27,75 +28,49 @@ final class LossMatcher {
 
     private final Clocks clocks;
     private final EngineTimeouts timeouts;
-    private final Search search;
     private final Certainty certainty;
-    private final Predicate<Loss.Type> isAdmitted;
+    private final OwnershipBuilder builder;
+    private final List<Ownership> order = new ArrayList<>();
     private final List<Loss> losses = new ArrayList<>();
-    private final List<Sender> predecessors = new ArrayList<>();
     private int tryCount;
+    private boolean isCutShort;
 
-    LossMatcher(Clocks clocks, EngineTimeouts timeouts, Search search, Predicate<Loss.Type> isAdmitted) {
-        this.clocks = clocks;
+    public LossMatcher(RunHistory history, EngineTimeouts timeouts, StepRecords step, Certainty certainty) {
         this.timeouts = timeouts;
-        this.search = search;
-        certainty = search.getCertainty();
-        this.isAdmitted = isAdmitted;
+        this.certainty = certainty;
+        clocks = history.clocks();
+        builder = new OwnershipBuilder(history, step, timeouts, certainty);
     }
 
-    /**
-     * Returns one loss for each repeat. A search that is cut short proves nothing, and leaves a match possible.
-     *
-     * @param executions for each execution, the ownerships of all executors that can have run it
-     */
-    Optional<List<Loss>> matchRepeats(List<List<Ownership>> executions) {
-        // Only the last execution needs no loss, which decides most broken steps without a search.
-        if (executions.stream()
-                        .filter(candidates -> candidates.stream()
-                                .noneMatch(owner -> hasAnyLoss(owner, owner.earliestClaimNs(), TimeRange.INFINITY_NS)))
-                        .limit(2)
-                        .count()
-                > 1) {
-            return Optional.empty();
+    /** Returns one loss for each repeat. A search that is cut short proves nothing, and leaves a match possible. */
+    public Optional<Match> matchRepeats(EngineTraits traits) {
+        if (tryEachOwner(
+                builder.listExecutions(traits), (owner, later) -> appendOwner(owner, owner.earliestClaimNs(), later))) {
+            return Optional.of(Match.create(order, losses, timeouts));
         }
-        if (executions.size() <= MAX_EXECUTIONS && extendOrder(null, executions)) {
-            return Optional.of(List.copyOf(losses));
-        }
-        boolean isCutShort = executions.size() > MAX_EXECUTIONS || tryCount > MAX_TRIES;
-        return isCutShort && search != Search.STRICT ? Optional.of(List.of()) : Optional.empty();
+        return Optional.of(new Match(List.of(), Optional.empty()))
+                .filter(_ -> isCutShort && certainty == Certainty.POSSIBLE);
     }
 
-    /** Returns whether one of {@code candidates} was lost before its {@code start}, which shows the step abandoned. */
-    boolean matchAbandonment(List<Ownership> candidates) {
-        return candidates.stream()
-                .anyMatch(owner -> !listLosses(
-                                owner, adjustClaimNs(owner, owner.earliestClaimNs()), owner.startNs(), null)
-                        .isEmpty());
+    /** Returns the loss of an executor after {@code opening} and before {@code end}, which shows the step abandoned. */
+    public Optional<Match> matchAbandonment(Recorded<?> opening, Recorded<?> end) {
+        return builder.streamAbandoners(opening, end)
+                .flatMap(owner ->
+                        listLosses(owner, adjustClaimNs(owner, owner.earliestClaimNs()), owner.startNs(), null).stream()
+                                .map(loss -> Match.create(List.of(owner), List.of(loss), timeouts)))
+                .findFirst();
     }
 
-    /** Every rule is most permissive toward the next incarnation of the owner's own host. */
-    private boolean hasAnyLoss(Ownership owner, long claimNs, long deadlineNs) {
-        Sender successor = new Sender(owner.executor().host(), owner.executor().incarnation() + 1);
-        return !listLosses(owner, claimNs, deadlineNs, successor).isEmpty();
-    }
-
-    /** A predecessor that is waiting for the choice of its successor. */
-    private record Predecessor(Ownership owner, long claimNs) {}
-
-    private boolean extendOrder(@Nullable Predecessor previous, List<List<Ownership>> remaining) {
-        long deadlineNs = previous == null ? 0 : findDeadlineNs(previous.owner().agent(), remaining);
-        // A relayed delivery can have hundreds of executors, and trying each pair of them would exceed MAX_TRIES.
-        if (previous != null && !hasAnyLoss(previous.owner(), previous.claimNs(), deadlineNs)) {
-            return false;
-        }
-        for (int index = 0; index < remaining.size(); index++) {
-            List<List<Ownership>> later = new ArrayList<>(remaining);
+    /** Tests each possible executor of each of {@code executions}, with the other executions, until one succeeds. */
+    private boolean tryEachOwner(List<List<Ownership>> executions, BiPredicate<Ownership, List<List<Ownership>>> test) {
+        for (int index = 0; index < executions.size(); index++) {
+            List<List<Ownership>> later = new ArrayList<>(executions);
             for (Ownership owner : later.remove(index)) {
-                if (++tryCount > MAX_TRIES) {
+                isCutShort |= ++tryCount > MAX_TRIES || order.size() >= MAX_EXECUTIONS;
+                if (isCutShort) {
                     return false;
                 }
-                if (previous == null
-                        ? appendOwner(owner, owner.earliestClaimNs(), later)
-                        : replacePredecessor(previous, deadlineNs, owner, later)) {
+                if (test.test(owner, later)) {
                     return true;
                 }
             }
@@ -103,113 +78,111 @@ final class LossMatcher {
         return false;
     }
 
-    private boolean replacePredecessor(
-            Predecessor previous, long deadlineNs, Ownership successor, List<List<Ownership>> later) {
-        Ownership owner = previous.owner();
-        predecessors.add(owner.executor());
-        for (Loss loss : listLosses(owner, previous.claimNs(), deadlineNs, successor.executor())) {
-            // Two claims that win together are more likely a broken claim than a lease that expired between them.
-            if (certainty == Certainty.PROVEN && loss.isOfAgedLease() && owner.racedWith(successor)) {
-                continue;
-            }
-            long nextClaimNs = Math.min(loss.nextClaimNs(), deadlineNs);
-            long claimNs = certainty.selectStartNs(
-                    clocks.convertRange(new TimeRange(nextClaimNs, nextClaimNs), owner.agent(), successor.agent()));
-            losses.add(loss);
-            if (appendOwner(successor, Math.max(claimNs, successor.earliestClaimNs()), later)) {
-                return true;
-            }
-            losses.removeLast();
+    private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
+        if (owner.earliestClaimNs() > owner.completionNs()
+                || (certainty == Certainty.PROVEN && infersSecondExecution(owner))) {
+            return false;
         }
-        predecessors.removeLast();
+        order.add(owner);
+        if (later.isEmpty() ? mayBeLast(owner) : replaceOwner(owner, adjustClaimNs(owner, earliestClaimNs), later)) {
+            return true;
+        }
+        order.removeLast();
         return false;
     }
 
-    private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
-        long claimNs = adjustClaimNs(owner, earliestClaimNs);
-        return owner.earliestClaimNs() <= owner.completionNs()
-                && owner.measureLatenessNs(search, timeouts) <= getLatenessLimitNs(owner, later)
-                && (later.isEmpty() || extendOrder(new Predecessor(owner, claimNs), later));
+    /** An outbox proves no second execution by a process that already has one. */
+    private boolean infersSecondExecution(Ownership owner) {
+        return order.stream()
+                .anyMatch(other ->
+                        other.executor().equals(owner.executor()) && (other.isInferred() || owner.isInferred()));
     }
 
-    /**
-     * Nothing may claim a step of a complete workflow. An execution that shows later was claimed earlier only if it was
-     * slow, which is more credible of one that had been lost, and expected of one that waited in an outbox.
-     */
-    private long getLatenessLimitNs(Ownership owner, List<List<Ownership>> later) {
-        boolean isLast = later.isEmpty();
-        long slowLimitNs = isLast ? timeouts.recoveryNs() : TimeRange.INFINITY_NS;
-        return switch (search) {
-            case STRICT -> !isLast && mayHaveWaitedInOutbox(owner, later) ? timeouts.recoveryNs() : timeouts.stallNs();
-            case POSSIBLE_LOSSES -> owner.isSentByAnother() ? slowLimitNs : timeouts.getSettlementNs() / 2;
-            case SLOW_EXECUTIONS -> slowLimitNs;
-        };
+    private boolean replaceOwner(Ownership owner, long claimNs, List<List<Ownership>> remaining) {
+        long deadlineNs = remaining.stream()
+                .mapToLong(candidates -> certainty.selectDeadlineNs(
+                        clocks.convertTime(candidates.getFirst().start(), owner.agent())))
+                .min()
+                .orElseThrow();
+        // Every rule is most permissive toward the owner's own host, so this spares a try of each successor.
+        Sender executor = owner.executor();
+        if (Stream.of(new Sender(executor.host(), executor.incarnation() + 1), executor)
+                .allMatch(successor ->
+                        listLosses(owner, claimNs, deadlineNs, successor).isEmpty())) {
+            return false;
+        }
+        return tryEachOwner(remaining, (successor, later) -> {
+            for (Loss loss : listLosses(owner, claimNs, deadlineNs, successor.executor())) {
+                long nextClaimNs = Math.min(loss.nextClaimNs(), deadlineNs);
+                TimeRange nextClaim =
+                        clocks.convertRange(new TimeRange(nextClaimNs, nextClaimNs), owner.agent(), successor.agent());
+                losses.add(loss);
+                if (appendOwner(
+                        successor, Math.max(certainty.selectStartNs(nextClaim), successor.earliestClaimNs()), later)) {
+                    return true;
+                }
+                losses.removeLast();
+            }
+            return false;
+        });
     }
 
-    /** Being given a workflow explains only the first claim of its first step. */
-    private boolean isFromOutbox(Ownership owner) {
-        return owner.isFromOutbox() && (losses.isEmpty() || !owner.wasGivenWorkflow());
+    /** Nothing may claim a step of a complete workflow, so an execution that shows later must have been slow. */
+    private boolean mayBeLast(Ownership owner) {
+        long idleNs = owner.measureIdleNs(owner.completionNs());
+        if (certainty == Certainty.PROVEN) {
+            // An outbox may trail the completion, but it keeps the order of the steps.
+            boolean wasOvertaken = builder.followsDependent(owner.start()) && !owner.isDisturbed(owner.completionNs());
+            return idleNs <= (wasOvertaken ? 0 : timeouts.stallNs());
+        }
+        // An owner whose completion write took effect after all has no successor that could be slow.
+        return idleNs
+                <= (losses.getLast().type().equals(CommitDoubtRule.TYPE) ? timeouts.stallNs() : timeouts.recoveryNs());
     }
 
-    private boolean mayHaveWaitedInOutbox(Ownership owner, List<List<Ownership>> later) {
-        return isFromOutbox(owner)
-                && !predecessors.contains(owner.executor())
-                && later.stream().noneMatch(other -> other.getFirst().executor().equals(owner.executor()));
-    }
-
-    /** A crashed service grants no claim, and a paused host gets only those for which it was already waiting. */
+    /** A crashed service grants no claim, and a paused host gets its step back only through a long poll. */
     private long adjustClaimNs(Ownership owner, long claimNs) {
-        // A service can accept requests before its readiness is recorded.
-        long readinessDelayNs = certainty == Certainty.POSSIBLE ? timeouts.stallNs() : 0;
-        Stream<TimeRange> outages = owner.streamDisturbances(Kind.SERVICE_OUTAGE)
-                .map(outage -> new TimeRange(
-                        outage.period().minNs() + timeouts.stallNs(),
-                        outage.period().maxNs() - readinessDelayNs));
-        Stream<TimeRange> pauses = owner.streamDisturbances(Kind.PAUSE)
-                .filter(_ -> predecessors.contains(owner.executor()) && !owner.isPolling(claimNs))
-                .map(Disturbance::period);
         return Math.min(
                 owner.startNs(),
-                Stream.concat(outages, pauses)
-                        .filter(period -> period.containsTime(claimNs))
-                        .mapToLong(TimeRange::maxNs)
+                owner.streamDisturbances(Kind.SERVICES_DOWN, Kind.PAUSE)
+                        .filter(fault -> fault.period().containsTime(claimNs))
+                        .filter(fault -> fault.kind() != Kind.PAUSE
+                                || (hasLostStep(owner.executor()) && !owner.isPolling(claimNs)))
+                        .mapToLong(fault -> fault.period().maxNs())
                         .reduce(claimNs, Math::max));
     }
 
-    /** A stop and its exit are one loss, and a host that gave a step up to stop does not normally claim it again. */
-    private boolean hasStopped(Sender executor) {
-        return IntStream.range(0, losses.size())
-                .anyMatch(index -> losses.get(index).type() == Loss.Type.STOP
-                        && predecessors.get(index).equals(executor));
-    }
-
-    private long findDeadlineNs(int agent, List<List<Ownership>> executions) {
-        return executions.stream()
-                .mapToLong(candidates -> certainty.selectDeadlineNs(
-                        clocks.convertTime(candidates.getFirst().start(), agent)))
-                .min()
-                .orElseThrow();
+    private boolean hasLostStep(Sender executor) {
+        return losses.stream().anyMatch(loss -> loss.executor().equals(executor));
     }
 
     private List<Loss> listLosses(Ownership owner, long claimNs, long deadlineNs, @Nullable Sender successor) {
-        if (claimNs > owner.exitNs() || (certainty == Certainty.PROVEN && hasStopped(owner.executor()))) {
+        if (claimNs > owner.exitNs()) {
             return List.of();
         }
         Handover handover = new Handover(owner, claimNs, deadlineNs, successor, timeouts, certainty);
         long limitNs = Math.min(deadlineNs, owner.findSettlementNs(timeouts));
-        return LossRule.ALL.stream()
-                .flatMap(rule -> rule.streamLosses(handover))
-                .filter(loss -> loss.timeNs() <= limitNs && isAdmitted.test(loss.type()))
-                .filter(loss -> losses.stream().noneMatch(loss::isUsedUpBy))
-                .filter(loss -> search != Search.STRICT || followsPromptly(owner, loss))
-                .toList();
+        return (handover.needsProof() ? LossRule.FACT_RULES : LossRule.ALL_RULES)
+                .stream()
+                        .flatMap(rule -> rule.streamLosses(handover))
+                        .filter(loss ->
+                                loss.timeNs() <= limitNs && losses.stream().noneMatch(loss::isUsedUpBy))
+                        .filter(loss -> !handover.needsProof() || followsPromptly(owner, loss))
+                        .toList();
     }
 
-    /** A displaced owner goes on once it can. One that shows much later probably claimed the step after the loss. */
+    /** A displaced owner goes on once it can. One that shows much later may have claimed the step after the loss. */
     private boolean followsPromptly(Ownership owner, Loss loss) {
-        return loss.type() == Loss.Type.STEP_TIMEOUT
-                || owner.attemptTimesNs().isEmpty()
-                || isFromOutbox(owner)
-                || owner.startsPromptlyAfter(loss.timeNs(), timeouts);
+        // Being given a workflow explains only the first claim of its first step.
+        boolean isFromOutbox = owner.isInferred()
+                && (owner.isRelayed()
+                        || owner.dependencyNs().isPresent()
+                        || (owner.wasGivenWorkflow() && losses.isEmpty()));
+        // An owner that kept its lease has no backlog from a hold.
+        long limitNs = loss.type().isAvoidable() ? timeouts.stallNs() : timeouts.getSettlementNs() / 2;
+        return owner.attemptTimesNs().isEmpty()
+                || owner.measureIdleNs(
+                                Math.max(loss.timeNs(), loss.cause().period().maxNs()))
+                        <= (isFromOutbox ? timeouts.recoveryNs() : limitNs);
     }
 }

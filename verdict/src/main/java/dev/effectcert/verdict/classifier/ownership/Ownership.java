@@ -7,6 +7,8 @@ import dev.effectcert.verdict.history.Disturbance.Kind;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.TimeRange;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -14,16 +16,14 @@ import java.util.stream.Stream;
  *
  * @param start the execution's first record or, if it left none, the record that shows the step abandoned
  * @param earliestClaimNs the executor cannot have had the step before this
- * @param dependencyNs when the executor itself first sent a step on which this one depends, if it did before {@code
- *     startNs}; otherwise {@code earliestClaimNs}
- * @param workflowLeaseNs if the executor may have held a lease on the workflow since an earlier step, the earliest
- *     start of that lease; otherwise infinity
+ * @param namedNs when the executor's links first carried the workflow's id, or infinity
+ * @param dependencyNs when the executor itself first sent a step on which this one depends, if it did by {@code startNs}
  * @param wasGivenWorkflow whether this is a first step that needs no dispatch, and its workflow was submitted to the executor's host
  * @param exitNs the executor was gone by this time
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began
  * @param attemptTimesNs ascending; empty for an abandoned step
- * @param disturbances all that touched the executor, its agent, the services or the execution's acks
+ * @param disturbances all that touched the executor, its agent, the services or the execution's attempts
  * @param longPolls those of the executor from {@code earliestClaimNs} to {@code startNs}
  */
 record Ownership(
@@ -32,8 +32,8 @@ record Ownership(
         Recorded<?> start,
         long startNs,
         long earliestClaimNs,
-        long dependencyNs,
-        long workflowLeaseNs,
+        long namedNs,
+        OptionalLong dependencyNs,
         boolean wasGivenWorkflow,
         long exitNs,
         long completionNs,
@@ -41,33 +41,19 @@ record Ownership(
         List<Long> attemptTimesNs,
         List<Disturbance> disturbances,
         List<Disturbance> longPolls) {
+    /** The facts that keep an executor from being served by its store. */
+    static final Set<Kind> HOLD_KINDS = Set.of(
+            Kind.PAUSE, Kind.LINK_PARTITION, Kind.MESSAGE_HOLD, Kind.LINK_HOLD, Kind.CLAIM_HOLD, Kind.SLOW_STORE);
 
-    /**
-     * Returns whether the execution can be expected to have waited in an outbox: another host sent it, or a later
-     * incarnation of an executor that had the workflow.
-     */
-    boolean isFromOutbox() {
+    /** Returns whether the executor is only inferred, because another process can have sent its delivery from an outbox. */
+    boolean isInferred() {
         return start.event() instanceof Attempt attempt
-                && !attempt.sender().equals(executor)
-                && (attempt.sender().host() != executor.host()
-                        || workflowLeaseNs < TimeRange.INFINITY_NS
-                        || wasGivenWorkflow);
+                && !attemptTimesNs.isEmpty()
+                && !attempt.sender().equals(executor);
     }
 
-    boolean isSentByAnother() {
-        return start.event() instanceof Attempt attempt && !attempt.sender().equals(executor);
-    }
-
-    /** Returns whether both executors won dispatched claims that were in progress together. */
-    boolean racedWith(Ownership other) {
-        return agent == other.agent
-                && streamClaims().anyMatch(claim -> other.streamClaims().anyMatch(claim::overlapsRange));
-    }
-
-    private Stream<TimeRange> streamClaims() {
-        return streamDisturbances(Kind.CLAIM_HOLD)
-                .map(Disturbance::period)
-                .filter(claim -> claim.minNs() == earliestClaimNs);
+    boolean isRelayed() {
+        return start.event() instanceof Attempt attempt && attempt.sender().host() != executor.host();
     }
 
     /** Returns whether the store could grant a step at {@code timeNs} without any further request of the executor. */
@@ -75,8 +61,24 @@ record Ownership(
         return longPolls.stream().anyMatch(poll -> poll.period().containsTime(timeNs));
     }
 
+    boolean isDisturbed(long timeNs) {
+        return disturbances.stream()
+                .anyMatch(disturbance -> disturbance.period().containsTime(timeNs));
+    }
+
     Stream<Disturbance> streamDisturbances(Kind... kinds) {
-        return disturbances.stream().filter(disturbance -> List.of(kinds).contains(disturbance.kind()));
+        List<Kind> selectedKinds = List.of(kinds);
+        return disturbances.stream().filter(disturbance -> selectedKinds.contains(disturbance.kind()));
+    }
+
+    Stream<Disturbance> streamHolds() {
+        return disturbances.stream().filter(disturbance -> HOLD_KINDS.contains(disturbance.kind()));
+    }
+
+    Stream<Disturbance> streamHoldsAndNoise() {
+        return Stream.concat(
+                streamHolds(),
+                disturbances.stream().filter(disturbance -> disturbance.kind().isNoise()));
     }
 
     /** Returns the end of the first undisturbed {@code durationNs} after the last attempt, or infinity. */
@@ -95,39 +97,13 @@ record Ownership(
         return Math.min(completionNs, Math.max(dependentNs, findHealthyPeriodEndNs(timeouts.getSettlementNs())));
     }
 
-    /**
-     * Returns how long nothing blocked the executor between the workflow's completion and the execution's start. Short
-     * waits only slow it. A stall of its agent, or a long poll whose grant was answered late, may have blocked it.
-     */
-    long measureLatenessNs(Search search, EngineTimeouts timeouts) {
-        Stream<Disturbance> blocks = disturbances.stream().filter(cause -> switch (cause.kind()) {
-            case EXIT,
-                    SERVICE_OUTAGE,
-                    PAUSE,
-                    WITNESS_PARTITION,
-                    LINK_PARTITION,
-                    CLAIM_HOLD,
-                    LONG_SERVICE_DELAY,
-                    UNMEASURED_SERVICE -> true;
-            case STALL -> cause.sender() != null || search != Search.STRICT;
-            default -> false;
-        });
-        Stream<Disturbance> lateGrants = longPolls.stream()
-                .filter(poll -> search != Search.STRICT
-                        && Math.max(earliestClaimNs, poll.period().minNs()) + timeouts.takeoverNs() <= completionNs);
-        return measureHealthyNs(completionNs, Stream.concat(blocks, lateGrants));
-    }
-
-    private long measureHealthyNs(long fromNs, Stream<Disturbance> causes) {
+    /** Returns for how long nothing held the executor between {@code fromNs} and its first record. An outage holds no body. */
+    long measureIdleNs(long fromNs) {
+        Stream<Disturbance> causes = disturbances.stream()
+                .filter(cause -> cause.kind() != Kind.SERVICE_OUTAGE && cause.kind() != Kind.SERVICES_DOWN);
         return listHealthyPeriods(fromNs, startNs, causes).stream()
                 .mapToLong(TimeRange::getLengthNs)
                 .sum();
-    }
-
-    boolean startsPromptlyAfter(long timeNs, EngineTimeouts timeouts) {
-        // A hold at the gate before the start belongs to another execution.
-        return measureHealthyNs(timeNs, disturbances.stream().filter(hold -> hold.kind() != Kind.GATE_HOLD))
-                <= timeouts.getSettlementNs() / 2;
     }
 
     private static List<TimeRange> listHealthyPeriods(long fromNs, long toNs, Stream<Disturbance> causes) {

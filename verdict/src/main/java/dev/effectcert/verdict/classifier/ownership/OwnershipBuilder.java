@@ -7,6 +7,8 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.history.Clocks;
+import dev.effectcert.verdict.history.Disturbance;
+import dev.effectcert.verdict.history.Disturbance.Kind;
 import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
@@ -28,12 +30,14 @@ final class OwnershipBuilder {
     private final Clocks clocks;
     private final StepRecords step;
     private final PlannedWorkflow workflow;
+    private final EngineTimeouts timeouts;
     private final Certainty certainty;
     private final DisturbanceSelector selector;
 
     OwnershipBuilder(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
         this.history = history;
         this.step = step;
+        this.timeouts = timeouts;
         this.certainty = certainty;
         clocks = history.clocks();
         workflow = history.plan().getWorkflowOfStep(step.getStep());
@@ -41,7 +45,7 @@ final class OwnershipBuilder {
     }
 
     /** Lists, for each execution in the order of their first records, the ownerships of its possible executors. */
-    List<List<Ownership>> listExecutions(boolean relaysDeliveries) {
+    List<List<Ownership>> listExecutions(EngineTraits traits) {
         int agent = step.getAttempts().getFirst().getAgent();
         List<Execution> executions = step.getExecutions().stream()
                 .sorted(Comparator.comparingLong(execution -> clocks.estimateTimeNs(execution.start(), agent)))
@@ -59,36 +63,49 @@ final class OwnershipBuilder {
 
         List<List<Ownership>> ownerships = new ArrayList<>();
         for (Execution execution : executions) {
+            Optional<Recorded<ClaimReported>> win = takeWin(wins, execution);
             List<Ownership> candidates = new ArrayList<>();
             candidates.add(createOwnership(
                     execution.executor(),
-                    takeClaimStart(wins, execution)
+                    win.flatMap(result -> step.findClaimStart(result.event().dispatch()))
                             .<List<? extends Recorded<?>>>map(List::of)
                             .orElse(openings),
-                    execution.start(),
-                    execution.attempts()));
+                    // A win that the body did not follow at once may belong to an earlier ownership, which left no
+                    // other record.
+                    win.filter(result -> execution.start().timeNs() - result.timeNs() <= timeouts.stallNs())
+                            .<Recorded<?>>map(result -> result)
+                            .orElse(execution.start()),
+                    execution.attempts(),
+                    traits.namesWorkflows()));
             boolean mayPrecedeTriggers = certainty == Certainty.POSSIBLE
-                    && (relaysDeliveries || wasLateWithDependency(execution.executor()));
-            for (Sender executor : listOtherExecutors(execution, relaysDeliveries)) {
+                    && (traits.relaysDeliveries() || wasLateWithDependency(execution.executor()));
+            for (Sender executor : listOtherExecutors(execution, traits.relaysDeliveries())) {
                 candidates.add(createOwnership(
-                        executor, mayPrecedeTriggers ? submission : openings, execution.start(), execution.attempts()));
+                        executor,
+                        mayPrecedeTriggers ? submission : openings,
+                        execution.start(),
+                        execution.attempts(),
+                        traits.namesWorkflows()));
             }
             ownerships.add(candidates);
         }
         return ownerships;
     }
 
-    /** Lists the ownerships of a step without an effect. One that never entered a gate can have been on any host. */
-    List<Ownership> listAbandoners(Recorded<?> opening, Recorded<?> end) {
+    /** Streams the ownerships of a step without an effect. One that never entered a gate can have been on any host. */
+    Stream<Ownership> streamAbandoners(Recorded<?> opening, Recorded<?> end) {
         // A body that began only after the end need not belong to the claim that was abandoned.
         List<Sender> entrants = step.listEvents(GateEntered.class).stream()
                 .filter(entry -> certainty == Certainty.PROVEN || !clocks.isBefore(end, entry))
                 .map(entry -> entry.event().sender())
                 .toList();
         return (entrants.isEmpty() ? history.incarnations().listAll() : entrants)
-                .stream()
-                        .map(executor -> createOwnership(executor, List.of(opening), end, List.of()))
-                        .toList();
+                .stream().map(executor -> createOwnership(executor, List.of(opening), end, List.of(), false));
+    }
+
+    /** Returns whether a dependent step provably began before {@code start}. */
+    boolean followsDependent(Recorded<?> start) {
+        return step.getDependentStarts().stream().anyMatch(dependent -> clocks.isBefore(dependent, start));
     }
 
     /** Returns records of which the earliest precedes every claim of the step. */
@@ -112,14 +129,15 @@ final class OwnershipBuilder {
                 .orElse(List.of());
     }
 
-    /** Removes the first win that can have led to {@code execution}, and returns the record that allowed that claim. */
-    private Optional<Recorded<?>> takeClaimStart(List<Recorded<ClaimReported>> wins, Execution execution) {
+    /** Removes the first win whose claim can have led to {@code execution}, and returns it if it was reported before that began. */
+    private Optional<Recorded<ClaimReported>> takeWin(List<Recorded<ClaimReported>> wins, Execution execution) {
         Optional<Recorded<ClaimReported>> win = wins.stream()
                 .filter(result -> result.event().sender().equals(execution.executor())
-                        && clocks.isBefore(result, execution.start()))
+                        && clocks.isBefore(
+                                step.findClaimStart(result.event().dispatch()).orElse(result), execution.start()))
                 .findFirst();
         win.ifPresent(wins::remove);
-        return win.flatMap(result -> step.findClaimStart(result.event().dispatch()));
+        return win.filter(result -> clocks.isBefore(result, execution.start()));
     }
 
     /** Without a gate entry the sender need not be the executor: it may have found the delivery in an outbox. */
@@ -150,7 +168,8 @@ final class OwnershipBuilder {
             Sender executor,
             List<? extends Recorded<?>> openings,
             Recorded<?> start,
-            List<Recorded<Attempt>> attempts) {
+            List<Recorded<Attempt>> attempts,
+            boolean namesWorkflows) {
         int agent = history.incarnations().getAgent(executor);
         long startNs = certainty.selectDeadlineNs(clocks.convertTime(start, agent));
         long openingNs = openings.stream()
@@ -163,25 +182,28 @@ final class OwnershipBuilder {
                 .filter(attempt -> attempt.event().sender().equals(executor) && attempt.timeNs() <= startNs)
                 .mapToLong(Recorded::timeNs)
                 .min();
-        long workflowLeaseNs = history.log()
-                .findSubmission(workflow)
-                .filter(_ -> dependencyNs.isPresent())
-                .map(submission -> selectStartNs(submission, agent))
-                .orElse(TimeRange.INFINITY_NS);
+        List<Disturbance> disturbances =
+                new ArrayList<>(selector.selectDisturbances(executor, agent, claimNs, attempts));
+        if (dependencyNs.orElse(TimeRange.INFINITY_NS) > claimNs) {
+            // A message that was held before the step was claimable belongs to another step.
+            disturbances.removeIf(hold -> (hold.kind() == Kind.MESSAGE_HOLD || hold.kind() == Kind.CLOSED_HOLD)
+                    && hold.period().minNs() < claimNs - timeouts.stallNs());
+        }
         boolean wasGivenWorkflow = step.getStep() == workflow.firstStep()
                 && !workflow.awaitsDispatch()
                 && history.log()
                         .findSubmission(workflow)
                         .filter(submission -> submission.event().host() == executor.host())
                         .isPresent();
+        long namedNs = history.claimBounds().findBoundNs(workflow, executor).orElse(TimeRange.INFINITY_NS);
         return new Ownership(
                 executor,
                 agent,
                 start,
                 startNs,
-                claimNs,
-                dependencyNs.orElse(claimNs),
-                workflowLeaseNs,
+                namesWorkflows ? Math.max(claimNs, findClaimBoundNs(namedNs, startNs, disturbances)) : claimNs,
+                namedNs,
+                dependencyNs,
                 wasGivenWorkflow,
                 lifetime.maxNs(),
                 selectFirstDeadlineNs(history.log().findCompletion(workflow).stream(), agent),
@@ -190,8 +212,19 @@ final class OwnershipBuilder {
                         .map(attempt -> selectStartNs(attempt, agent))
                         .sorted()
                         .toList(),
-                selector.selectDisturbances(executor, agent, claimNs, attempts),
-                history.serviceDelays().listLongPolls(executor, claimNs, startNs));
+                disturbances,
+                history.links().listLongPolls(executor, claimNs, startNs));
+    }
+
+    /** Returns the earliest claim of an executor whose links first carried the workflow's id at {@code namedNs}. */
+    private long findClaimBoundNs(long namedNs, long startNs, List<Disturbance> disturbances) {
+
+        // An engine may claim by a key of its own and read the workflow next, and a fault can come between the two.
+        TimeRange approach = new TimeRange(namedNs - timeouts.stallNs(), namedNs);
+        boolean followsFault = disturbances.stream()
+                .filter(fault -> fault.kind() == Kind.SERVICE_OUTAGE || Ownership.HOLD_KINDS.contains(fault.kind()))
+                .anyMatch(fault -> fault.period().overlapsRange(approach));
+        return namedNs > startNs || followsFault ? -TimeRange.INFINITY_NS : namedNs - timeouts.getRecordDelayNs();
     }
 
     private long selectStartNs(Recorded<?> record, int agent) {

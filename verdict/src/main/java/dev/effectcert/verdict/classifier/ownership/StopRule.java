@@ -5,6 +5,8 @@ import java.util.stream.Stream;
 
 /** A draining executor may give up a step that it has sent or will never send, but not one that it goes on to send. */
 final class StopRule implements LossRule {
+    private static final Loss.Type TYPE = Loss.Type.createSingleUse("the step");
+
     @Override
     public Stream<Loss> streamLosses(Handover handover) {
         // An attempt after the exit came from an outbox.
@@ -14,7 +16,6 @@ final class StopRule implements LossRule {
                 .orElse(handover.claimNs());
         return handover.owner()
                 .streamDisturbances(Kind.STOP)
-                .map(stop -> Loss.createSingleUse(
-                        Loss.Type.STOP, Math.max(stop.period().minNs(), Math.max(sentNs, handover.claimNs())), stop));
+                .map(stop -> handover.createLoss(TYPE, Math.max(stop.period().minNs(), sentNs), stop));
     }
 }

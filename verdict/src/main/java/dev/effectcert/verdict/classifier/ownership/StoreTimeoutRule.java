@@ -6,28 +6,33 @@ import dev.effectcert.verdict.history.TimeRange;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/**
- * A request of the running execution to its store went unanswered for long enough to time out, so that the engine may
- * treat the step as failed. No manifest declares that timeout, so it is taken to be at least the stall threshold.
- */
+/** The executor's completion write was held for all of {@code takeoverTimeout}, or of {@code ackTimeout} if there is no takeover. */
 final class StoreTimeoutRule implements LossRule {
+    private static final Loss.Type TYPE = CommitDoubtRule.TYPE.toAvoidable();
+
     @Override
     public Stream<Loss> streamLosses(Handover handover) {
-        long runningNs = Math.max(handover.claimNs(), handover.getRunningSinceNs());
+        EngineTimeouts timeouts = handover.timeouts();
+        long requiredNs = timeouts.hasTakeover() ? timeouts.takeoverNs() : timeouts.ackNs();
         return handover.owner()
-                .streamDisturbances(Kind.PAUSE, Kind.LINK_PARTITION, Kind.LONG_SERVICE_DELAY)
-                .flatMap(cause -> findTimeout(handover, cause, runningNs).stream());
+                .streamHolds()
+                .filter(hold -> hold.period().getLengthNs() >= requiredNs)
+                .filter(hold -> hold.kind() != Kind.PAUSE || !timeouts.hasConnectionOwnership())
+                .flatMap(hold ->
+                        findTimeout(handover, TYPE, hold, handover.findCommitPeriod(), timeouts.stallNs()).stream());
     }
 
-    private static Optional<Loss> findTimeout(Handover handover, Disturbance cause, long runningNs) {
-        long stallNs = handover.timeouts().stallNs();
+    /** Finds the loss of a write in {@code commit} that {@code cause} delays by its timeout of {@code timeoutNs}. */
+    static Optional<Loss> findTimeout(
+            Handover handover, Loss.Type type, Disturbance cause, TimeRange commit, long timeoutNs) {
         TimeRange period = cause.period();
-        long timeoutNs = Math.max(period.minNs(), runningNs) + stallNs;
-        if (timeoutNs > period.maxNs()) {
+        long failureNs = Math.max(period.minNs(), commit.minNs()) + timeoutNs;
+        if (period.minNs() > commit.maxNs() || failureNs > period.maxNs()) {
             return Optional.empty();
         }
-        // Another host learns of the failure only through the store. A fault's end is recorded after a health check.
-        long timeNs = handover.isOnSameHost() ? timeoutNs : Math.max(timeoutNs, period.maxNs() - stallNs);
-        return Optional.of(Loss.createRecurring(Loss.Type.STORE_TIMEOUT, timeNs, cause));
+        // A paused owner notices nothing, and one that is cut off cannot release the step. The end is recorded late.
+        boolean waitsForEnd = cause.kind() == Kind.PAUSE || (handover.needsProof() && !handover.isRerunByOwner());
+        long endNs = period.maxNs() - handover.timeouts().stallNs();
+        return Optional.of(handover.createLoss(type, waitsForEnd ? Math.max(failureNs, endNs) : failureNs, cause));
     }
 }

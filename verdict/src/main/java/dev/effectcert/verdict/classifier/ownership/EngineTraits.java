@@ -1,0 +1,43 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.history.Execution;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.history.TimeRange;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What the run's controls and gates show of how the engine works.
+ *
+ * @param relaysDeliveries whether one host was the first to send what another host's body had produced
+ * @param namesWorkflows whether the links of every executor of a control or a race first carried the workflow's id
+ */
+public record EngineTraits(boolean relaysDeliveries, boolean namesWorkflows) {
+    public static EngineTraits fromHistory(RunHistory history) {
+        List<StepRecords> steps =
+                history.sample().streamCalibrationSteps(history).parallel().toList();
+        Set<Boolean> namings = new HashSet<>();
+        for (StepRecords step : steps) {
+            PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
+            if (workflow.purpose() == PlannedWorkflow.Purpose.CONTROL
+                    || workflow.purpose() == PlannedWorkflow.Purpose.RACE) {
+                step.getExecutions()
+                        .forEach(execution -> namings.add(history.claimBounds()
+                                        .findBoundNs(workflow, execution.executor())
+                                        .orElse(TimeRange.INFINITY_NS)
+                                <= execution.start().timeNs()));
+            }
+        }
+        return new EngineTraits(
+                steps.stream().flatMap(step -> step.getExecutions().stream()).anyMatch(EngineTraits::isRelayed),
+                namings.equals(Set.of(true)));
+    }
+
+    private static boolean isRelayed(Execution execution) {
+        return execution.attempts().getFirst().event().sender().host()
+                != execution.executor().host();
+    }
+}

@@ -1,0 +1,24 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import java.util.stream.Stream;
+
+/**
+ * A hold of all of {@code takeoverTimeout} ended the lease under which the executor ran an earlier step of the workflow.
+ * Its writes succeed until another host notices that, so it can lose a later step instead.
+ */
+final class WorkflowLeaseRule implements LossRule {
+    @Override
+    public Stream<Loss> streamLosses(Handover handover) {
+        if (!handover.timeouts().hasLease() || !handover.continuesWorkflow()) {
+            return Stream.empty();
+        }
+        long takeoverNs = handover.timeouts().takeoverNs();
+        return handover.owner()
+                .streamHolds()
+                .filter(hold -> hold.period().getLengthNs() >= takeoverNs
+                        && handover.owner().namedNs() < hold.period().maxNs())
+                .filter(hold -> hold.period().maxNs() <= handover.claimNs()
+                        && handover.deadlineNs() <= hold.period().maxNs() + takeoverNs)
+                .map(hold -> handover.createLoss(LeaseExpiryRule.AGED_TYPE, handover.claimNs(), hold));
+    }
+}

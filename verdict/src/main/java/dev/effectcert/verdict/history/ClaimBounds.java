@@ -1,0 +1,46 @@
+package dev.effectcert.verdict.history;
+
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * For each workflow and host incarnation, the start of the first request or reply that named the workflow. A run can
+ * have one for each step, so each takes two longs. All scanning threads add records; queries follow the last of them.
+ */
+public final class ClaimBounds {
+    /** Each list alternates an encoded sender and its bound. */
+    private final LongArrayList[] boundsByWorkflow;
+
+    ClaimBounds(Plan plan) {
+        boundsByWorkflow = Stream.generate(LongArrayList::new)
+                .limit(plan.getWorkflows().size())
+                .toArray(LongArrayList[]::new);
+    }
+
+    void addRecord(WorkflowNamed naming, long timeNs) {
+        LongArrayList bounds = boundsByWorkflow[naming.workflow()];
+        synchronized (bounds) {
+            bounds.add(encodeSender(naming.sender()));
+            bounds.add(timeNs - naming.requestAgeNs());
+        }
+    }
+
+    /** Returns the earliest bound, on the clock of the agent of {@code sender}. */
+    public OptionalLong findBoundNs(PlannedWorkflow workflow, Sender sender) {
+        LongArrayList bounds = boundsByWorkflow[workflow.index()];
+        return IntStream.range(0, bounds.size() / 2)
+                .filter(index -> bounds.getLong(2 * index) == encodeSender(sender))
+                .mapToLong(index -> bounds.getLong(2 * index + 1))
+                .min();
+    }
+
+    private static long encodeSender(Sender sender) {
+        return ((long) sender.host() << Integer.SIZE) + sender.incarnation();
+    }
+}

@@ -1,0 +1,149 @@
+package dev.effectcert.verdict.history;
+
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.verdict.history.Disturbance.Kind;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The waits and closed connections of each host incarnation. A run can have millions, so they are indexed by time. */
+public final class LinkDisturbances {
+    /** Holds the disjoint periods of each kind by their ends. */
+    private final Map<Sender, Map<Kind, NavigableMap<Long, Disturbance>>> bySender = new HashMap<>();
+
+    /** Holds each part of a long poll, from the start of its request, by its end. */
+    private final Map<Sender, NavigableMap<Long, Disturbance>> longPollsBySender = new HashMap<>();
+
+    private final long stallNs;
+
+    LinkDisturbances(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
+        stallNs = plan.getStallThreshold().toNanos();
+        addWaits(plan, log, disturbances);
+        addClosedConnections(plan, log, clocks, disturbances);
+        for (Recorded<StatusDelayed> delay : log.listEvents(StatusDelayed.class)) {
+            addDisturbance(Disturbance.createMeasured(
+                    Kind.STATUS_DELAY,
+                    delay.event().sender(),
+                    delay,
+                    delay.event().durationNs()));
+        }
+        Set<Integer> monitoredAgents = log.listEvents(ServiceLatencyMonitored.class).stream()
+                .map(Recorded::getAgent)
+                .collect(Collectors.toSet());
+        for (Recorded<HostReady> ready : log.listEvents(HostReady.class)) {
+            if (!monitoredAgents.contains(ready.getAgent())) {
+                addDisturbance(Disturbance.createForRecord(
+                        Kind.UNMEASURED_SERVICE, ready.event().sender(), ready, 0, TimeRange.INFINITY_NS));
+            }
+        }
+    }
+
+    /** Streams the disturbances of {@code sender} that overlap a range on its agent's clock, without its long polls. */
+    public Stream<Disturbance> streamForSender(Sender sender, long fromNs, long toNs) {
+        return bySender.getOrDefault(sender, Map.of()).values().stream()
+                .flatMap(byEnd -> byEnd.tailMap(fromNs).values().stream()
+                        .takeWhile(disturbance -> disturbance.period().minNs() <= toNs));
+    }
+
+    /** Lists the long polls of {@code sender} around a range on its agent's clock, including all that overlap it. */
+    public List<Disturbance> listLongPolls(Sender sender, long fromNs, long toNs) {
+        // An open request is recorded once per stall threshold.
+        return List.copyOf(longPollsBySender
+                .getOrDefault(sender, Collections.emptyNavigableMap())
+                .subMap(fromNs, Math.max(fromNs, toNs + 2 * stallNs))
+                .values());
+    }
+
+    private void addWaits(Plan plan, RunLog log, Disturbances disturbances) {
+        RequestShapes shapes = new RequestShapes(plan, log);
+        Duration takeoverTimeout = plan.getManifest().timings().takeoverTimeout();
+        long takeoverNs = takeoverTimeout == null ? TimeRange.INFINITY_NS : takeoverTimeout.toNanos();
+        List<Recorded<MessageHeld>> holds = log.listEvents(MessageHeld.class);
+        for (Recorded<ServiceDelayed> record : log.listEvents(ServiceDelayed.class)) {
+            ServiceDelayed delay = record.event();
+            Sender sender = delay.sender();
+            if (shapes.mayBeLongPoll(delay.request())) {
+                longPollsBySender
+                        .computeIfAbsent(sender, _ -> new TreeMap<>())
+                        .put(
+                                record.timeNs(),
+                                Disturbance.createMeasured(Kind.LONG_POLL, sender, record, delay.longestWaitNs()));
+            }
+            if (shapes.isLongPoll(delay) || holds.stream().anyMatch(hold -> isCausedByHold(record, hold))) {
+                continue;
+            }
+            addDisturbance(Disturbance.createMeasured(Kind.SERVICE_DELAY, sender, record, delay.durationNs()));
+            if (delay.longestWaitNs() >= takeoverNs && delay.hasFramedShape() && shapes.isPrompt(delay.request())) {
+                Disturbance wait = Disturbance.createMeasured(Kind.SLOW_STORE, sender, record, delay.longestWaitNs());
+                if (!disturbances.overlapsAgentStall(wait)) {
+                    addDisturbance(wait);
+                }
+            }
+        }
+    }
+
+    private boolean isCausedByHold(Recorded<ServiceDelayed> delay, Recorded<MessageHeld> hold) {
+        TimeRange period = new TimeRange(hold.timeNs() - hold.event().durationNs(), hold.timeNs()).addMargin(stallNs);
+        return hold.event().sender().equals(delay.event().sender())
+                && hold.event().shape().equals(delay.event().request())
+                && period.containsTime(delay.timeNs() - delay.event().durationNs())
+                && period.containsTime(delay.timeNs());
+    }
+
+    private void addClosedConnections(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
+        for (Recorded<ConnectionClosed> closure : log.listEvents(ConnectionClosed.class)) {
+            // A lease outlives an idle connection, and a crash and the connections that it closes are one loss.
+            boolean isFact =
+                    closure.event().requestPending() || plan.getManifest().hasConnectionOwnership();
+            if ((isFact || closure.event().dataUnanswered())
+                    && disturbances
+                            .streamServiceOutages()
+                            .noneMatch(outage ->
+                                    outage.period().overlapsRange(clocks.convertTime(closure, outage.agent())))) {
+                addDisturbance(Disturbance.createMeasured(
+                        isFact ? Kind.CLOSED_LINK : Kind.UNFRAMED_CLOSED_LINK,
+                        closure.event().sender(),
+                        closure,
+                        stallNs / Disturbance.RECORD_DELAY_DIVISOR));
+            }
+        }
+    }
+
+    /** Joins {@code disturbance} with those of its kind that it overlaps, and keeps the first of their records. */
+    private void addDisturbance(Disturbance disturbance) {
+        NavigableMap<Long, Disturbance> byEnd = bySender.computeIfAbsent(
+                        disturbance.sender(), _ -> new EnumMap<>(Kind.class))
+                .computeIfAbsent(disturbance.kind(), _ -> new TreeMap<>());
+        TimeRange period = disturbance.period();
+        List<RecordId> records = disturbance.records();
+        for (Disturbance other :
+                List.copyOf(byEnd.tailMap(period.minNs()).values()).reversed()) {
+            if (other.period().overlapsRange(period)) {
+                byEnd.remove(other.period().maxNs());
+                period = new TimeRange(
+                        Math.min(period.minNs(), other.period().minNs()),
+                        Math.max(period.maxNs(), other.period().maxNs()));
+                records = other.records();
+            }
+        }
+        byEnd.put(
+                period.maxNs(),
+                new Disturbance(disturbance.kind(), disturbance.sender(), disturbance.agent(), period, records));
+    }
+}

@@ -1,0 +1,84 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.plan.Fault.Kind.PAUSE;
+import static dev.effectcert.plan.Partition.Target.SERVICES;
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
+import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
+import static dev.effectcert.verdict.RepeatScripts.scriptStep;
+
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
+import dev.effectcert.plan.PlannedWorkflow;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A host has not claimed a workflow before its links carried the workflow's id. */
+class ClaimBoundTest {
+    private static StepScript showIdsInControls(StepScript script) {
+        for (PlannedWorkflow workflow : script.history.plan.getWorkflows()) {
+            if (workflow.purpose() != PlannedWorkflow.Purpose.LOAD) {
+                script.history.addEvents(
+                        History.SETUP_MS,
+                        workflow.group(),
+                        new WorkflowNamed(workflow.index(), new Sender(workflow.host() ^ 1, 1), 0));
+            }
+        }
+        return script;
+    }
+
+    private static StepScript nameWorkflow(StepScript script, Sender sender, long timeMs, long requestAgeMs) {
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
+        return script.addEvent(
+                timeMs, new WorkflowNamed(workflow, sender, TimeUnit.MILLISECONDS.toNanos(requestAgeMs)));
+    }
+
+    private static StepScript scriptNoisyRerun() {
+        return scriptRepeat(3000).completeWorkflow(100).stallAgent(-5000, 4000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2900, 0, UNJUSTIFIED_REPEAT",
+        "2900, 2850, REPEAT_DURING_LAB_NOISE",
+        "50, 0, REPEAT_DURING_LAB_NOISE",
+        "3100, 0, REPEAT_DURING_LAB_NOISE"
+    })
+    void shouldFailAClaimAfterCompletionUnderAnyNoise(long namedMs, long requestAgeMs, Reason expected) {
+        nameWorkflow(showIdsInControls(scriptNoisyRerun()), B, namedMs, requestAgeMs)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-3100, 0, 100, EXPLAINED_REPEAT",
+        "-100, 0, 100, UNDETERMINED_REPEAT",
+        "-3100, 1, 100, UNDETERMINED_REPEAT",
+        "-3100, 0, 1900, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainALaterStepOfAWorkflowWhoseLeaseAPartitionHadJustEnded(
+            long namedMs, int dependencyHost, long repeatMs, Reason expected) {
+        var script = scriptRepeat(repeatMs)
+                .partitionHost(A, SERVICES, -3000, -200)
+                .sendNeighbor(-1, new Sender(dependencyHost, 1), 0);
+        nameWorkflow(script, A, namedMs, 0).assertRepeat(expected);
+    }
+
+    @Test
+    void shouldIgnoreTheBoundUnlessTheControlsShowIds() {
+        nameWorkflow(scriptNoisyRerun(), B, 2900, 0).assertRepeat(REPEAT_DURING_LAB_NOISE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3010, EXPLAINED_REPEAT", "3700, UNJUSTIFIED_REPEAT"})
+    void shouldAllowAClaimByAnotherKeyOnlyIfTheIdFollowsTheFaultAtOnce(long namedMs, Reason expected) {
+        var script = scriptStep()
+                .injectFault(PAUSE, A, 5, 3000)
+                .sendEffect(B, "second", 2100)
+                .sendEffect(A, "first", 3710);
+        nameWorkflow(showIdsInControls(script), A, namedMs, 0).assertRepeat(expected);
+    }
+}

@@ -1,0 +1,161 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.plan.Fault.Kind.PAUSE;
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
+import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
+import static dev.effectcert.verdict.Reason.LOST_EFFECT;
+import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
+import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
+import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
+import static dev.effectcert.verdict.RepeatScripts.scriptStep;
+import static dev.effectcert.verdict.Requirement.NO_LOST_EFFECT;
+import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Held messages, reset and closed connections, and refused attempts. */
+class ExperimentLossesTest {
+    private static StepScript scriptConnectionOwnership() {
+        Manifest lease = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT);
+        ObjectNode fields = Json.MAPPER.valueToTree(lease);
+        return History.create(Json.MAPPER.convertValue(fields.put("ownership", "connection"), Manifest.class))
+                .scriptLoadStep()
+                .sendEffect(A, "first", 10)
+                .sendEffect(B, "second", 2100);
+    }
+
+    private static StepScript refuseAttempt(StepScript script, String execution, long timeMs) {
+        String id = execution + script.step;
+        return script.addEvent(
+                timeMs, new AttemptRefused(script.step, A, "step" + script.step, id, id, Refusal.UNAVAILABLE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2100, EXPLAINED_REPEAT", "1500, UNDETERMINED_REPEAT", "500, UNJUSTIFIED_REPEAT"})
+    void shouldExplainATakeoverWhileAMessageIsHeldOnlyAfterALease(long takeoverMs, Reason expected) {
+        scriptStep()
+                .holdRequest(A, 0, false, 5, takeoverMs + 1)
+                .sendEffect(B, "second", takeoverMs)
+                .sendEffect(A, "first", takeoverMs + 10)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, UNJUSTIFIED_REPEAT", "1, EXPLAINED_REPEAT"})
+    void shouldExplainALaterStepOnlyByAHoldThatBlockedOtherMessages(int blockedMessageCount, Reason expected) {
+        scriptStep()
+                .profileRequests(List.of("held"), List.of())
+                .holdRequest(A, blockedMessageCount, false, -2500, 20)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(A, "first", 10)
+                .sendEffect(B, "second", 15)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldFailADisplacedOwnerThatRunsTheNextStepBesideItsOwner() {
+        scriptStep()
+                .holdRequest(A, 0, false, -2500, 20)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(B, "first", 10)
+                .sendEffect(A, "second", 30)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptStep()
+                .holdRequest(A, 5, false, -2500, 20)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(B, "first", 10)
+                .sendNeighbor(-1, A, 25)
+                .sendEffect(A, "second", 30)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, AVOIDABLE_REPEAT", "false, UNDETERMINED_REPEAT"})
+    void shouldExplainARerunInAShortHoldOnlyIfItsConnectionClosed(boolean connectionClosed, Reason expected) {
+        scriptStep()
+                .sendEffect(A, "first", 10)
+                .holdRequest(A, 0, connectionClosed, 11, 1020)
+                .sendEffect(A, "second", 1015)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 20, AVOIDABLE_REPEAT",
+        "0, 20, UNJUSTIFIED_REPEAT",
+        "1, 60, UNJUSTIFIED_REPEAT",
+        "1, -100, UNDETERMINED_REPEAT",
+        "1, -600, UNJUSTIFIED_REPEAT"
+    })
+    void shouldExplainARepeatByAResetWhileTheStepWasInFlight(int connectionCount, long resetMs, Reason expected) {
+        scriptRepeat(50)
+                .addEvent(resetMs, new ConnectionsReset(A, connectionCount, 0))
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldExplainOneRepeatByConnectionsThatAServiceClosedTogether() {
+        var script = scriptRepeat(2100)
+                .addEvent(20, new ConnectionClosed(A, true, false))
+                .addEvent(21, new ConnectionClosed(A, true, false));
+        script.assertRepeat(AVOIDABLE_REPEAT);
+        script.sendEffect(A, "third", 30).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldCountAnIdleConnectionOnlyUnderConnectionOwnership() {
+        scriptRepeat(2100).addEvent(20, new ConnectionClosed(A, false, false)).assertRepeat(UNJUSTIFIED_REPEAT);
+        assertThat(scriptConnectionOwnership()
+                        .addEvent(20, new ConnectionClosed(A, false, false))
+                        .getRepeat()
+                        .reason())
+                .isEqualTo(EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldOnlySuspectAClosedConnectionOfAnUnknownProtocol() {
+        scriptRepeat(2100).addEvent(20, new ConnectionClosed(A, false, true)).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldNotExplainARepeatByAPauseUnderConnectionOwnership() {
+        assertThat(scriptConnectionOwnership()
+                        .injectFault(PAUSE, A, 11, 2200)
+                        .getRepeat()
+                        .reason())
+                .isEqualTo(UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatOnlyByARefusalOfItsPredecessor() {
+        refuseAttempt(scriptRepeat(50), "first", 20).assertRepeat(AVOIDABLE_REPEAT);
+        refuseAttempt(scriptRepeat(50), "earlier", 5).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldRequireARefusedStepToDeliverOrBeReportedAsFailed(Guarantee guarantee) {
+        Supplier<StepScript> refusedStep =
+                () -> refuseAttempt(History.create(guarantee).scriptLoadStep(), "first", 10);
+
+        refusedStep.get().sendEffect(B, "second", 20).assertReasons(SINGLE_EFFECT);
+        refusedStep.get().abandonStep(100).assertReasons(NO_LOST_EFFECT);
+        refusedStep.get().assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+    }
+}
