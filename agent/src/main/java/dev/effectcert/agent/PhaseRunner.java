@@ -6,6 +6,8 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
+import dev.effectcert.experiment.cell.ExperimentProgress;
+import dev.effectcert.experiment.cell.Experiments;
 import dev.effectcert.experiment.fault.Breakpoints;
 import dev.effectcert.experiment.fault.FaultInjector;
 import dev.effectcert.experiment.fault.FaultLog;
@@ -39,8 +41,16 @@ final class PhaseRunner {
     private final ScenarioRunner scenarios;
     private final LoadRunner load;
     private volatile Optional<String> proxyBypass = Optional.empty();
+    private final Experiments experiments;
 
-    PhaseRunner(RunContext context, Deployment deployment, LinkProxy proxy, FaultLog faultLog, RunHooks hooks) {
+    PhaseRunner(
+            RunContext context,
+            Deployment deployment,
+            LinkProxy proxy,
+            FaultLog faultLog,
+            Experiments experiments,
+            RunHooks hooks) {
+        this.experiments = experiments;
         this.context = context;
         this.deployment = deployment;
         this.proxy = proxy;
@@ -79,7 +89,11 @@ final class PhaseRunner {
                 deployment.startHosts(proxy, context.listOwnHosts());
             }
             case CONTROLS -> runControls();
-            case RACES -> runUnlessAbandoned(phase, this::runIdleRaces);
+            case RACES ->
+                runUnlessAbandoned(phase, () -> {
+                    experiments.startExperiments();
+                    return runIdleRaces();
+                });
             case SCENARIOS -> runUnlessAbandoned(phase, scenarios::runPairScenarios);
             case SERVICE_RESTARTS ->
                 runUnlessAbandoned(phase, () -> {
@@ -92,6 +106,7 @@ final class PhaseRunner {
                 load.awaitFaultsHealed();
                 faultLog.skipRemainingFaults();
                 workflows.finishWorkflows();
+                experiments.finishExperiments();
             }
             case QUIET -> {
                 // The gateway measures quiet from the record of this phase's start.
@@ -105,7 +120,18 @@ final class PhaseRunner {
                 context.gateway().getCounters().deliveredStepCount(),
                 races.getProvenCount(),
                 faultLog.getLandedCount(),
-                progress.getCompletedCount());
+                progress.getCompletedCount(),
+                context.share().run().hasCells() ? countExperiments() : null);
+    }
+
+    private Progress.ExperimentCounts countExperiments() {
+        ExperimentProgress counts = experiments.getProgress();
+        return new Progress.ExperimentCounts(
+                counts.traceCount(),
+                counts.finishedCount(),
+                counts.plannedCount(),
+                counts.retryCount(),
+                counts.cellCount());
     }
 
     private void dispatchStep(int workflow, int host) {

@@ -12,6 +12,7 @@ import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.experiment.cell.Experiments;
 import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
@@ -46,6 +47,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +68,7 @@ final class RunSession implements AutoCloseable {
     private final Deployment deployment;
     private final LinkProxy proxy;
     private final FaultLog faultLog;
+    private final Experiments experiments;
     private final PhaseRunner phases;
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private volatile @Nullable Failure failure;
@@ -123,7 +126,8 @@ final class RunSession implements AutoCloseable {
         deployment = context.createMainDeployment(directory, sandbox);
         proxy = context.openProxy(deployment, tunnelClient, assignment.outageTimeout());
         faultLog = new FaultLog(gateway.getRecorder(), context.listOwnFaults());
-        phases = new PhaseRunner(context, deployment, proxy, faultLog, hooks);
+        experiments = new Experiments(context, proxy, directory, sandbox, maxCellCount);
+        phases = new PhaseRunner(context, deployment, proxy, faultLog, experiments, hooks);
         sandbox.startMonitor(this::stopAtLimit, this::recordFailure);
         List<EventExecutor> eventLoops = StreamSupport.stream(
                         ((VertxInternal) vertx).nettyEventLoopGroup().spliterator(), false)
@@ -214,7 +218,7 @@ final class RunSession implements AutoCloseable {
             CompletableFuture<?> previousTask = phaseTask;
             phaseTask = tasks.forkTask(() -> {
                 Waits.awaitResult(previousTask);
-                tasks.runInParallel(deployment.getHosts(), Host::shutDownProcess);
+                tasks.runInParallel(listHosts(), Host::shutDownProcess);
             });
         }
     }
@@ -233,7 +237,7 @@ final class RunSession implements AutoCloseable {
 
     /** The processes keep running, because another agent may still be waiting for quiet and need the services. */
     Optional<List<StreamSeal>> commitSeal() {
-        deployment.getHosts().forEach(Host::recordCurrentStall);
+        listHosts().forEach(Host::recordCurrentStall);
         return awaitWitness(gateway.commitSeal());
     }
 
@@ -242,7 +246,7 @@ final class RunSession implements AutoCloseable {
             context.recordEvent(new HarnessFailed(harnessFailure));
         }
         faultLog.skipRemainingFaults();
-        deployment.getHosts().forEach(Host::recordCurrentStall);
+        listHosts().forEach(Host::recordCurrentStall);
         CompletableFuture<List<StreamSeal>> seals = gateway.forceSeal();
         tasks.cancelTasks();
         return awaitWitness(seals);
@@ -264,6 +268,7 @@ final class RunSession implements AutoCloseable {
         List<AutoCloseable> resources = List.of(
                 tasks,
                 sandbox,
+                experiments,
                 deployment,
                 proxy,
                 () -> Waits.awaitResult(gateway.close()),
@@ -275,6 +280,11 @@ final class RunSession implements AutoCloseable {
                 LOG.warn("Cannot release a resource of {}", assignment, e);
             }
         }
+    }
+
+    private List<Host> listHosts() {
+        return Stream.concat(deployment.getHosts().stream(), experiments.listHosts().stream())
+                .toList();
     }
 
     private static <T> T awaitWitness(CompletableFuture<T> operation) {

@@ -4,16 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that is fixed before a run starts. The registry stores it whole, and the bundle redacted.
  *
  * @param runId letters, digits and hyphens
  * @param laneCount the number of independent writers in each gateway; each has one stream on every shard
+ * @param replay the only experiment of a run that has one cell and no main deployment
  */
 public record RunDescription(
         String runId,
@@ -24,11 +27,26 @@ public record RunDescription(
         Profile profile,
         int agentCount,
         int laneCount,
-        int shardCount) {
+        int shardCount,
+        @Nullable Experiment replay) {
+
+    /** Describes a whole run. */
+    public RunDescription(
+            String runId,
+            String harnessVersion,
+            String buildDigest,
+            long seed,
+            Manifest manifest,
+            Profile profile,
+            int agentCount,
+            int laneCount,
+            int shardCount) {
+        this(runId, harnessVersion, buildDigest, seed, manifest, profile, agentCount, laneCount, shardCount, null);
+    }
 
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */
     public Plan createPlan() {
-        return Plan.create(seed, profile, manifest);
+        return replay == null ? Plan.create(seed, profile, manifest) : Plan.createForReplay(seed, profile, manifest);
     }
 
     /** Returns a copy for publication, without the manifest's environment values, which may be passwords. */
@@ -41,7 +59,7 @@ public record RunDescription(
     }
 
     public boolean hasCells() {
-        return profile.findExperiments().isPresent();
+        return replay != null || profile.findExperiments().isPresent();
     }
 
     /** Returns the agent that runs host group {@code group}. Agent 0 also runs the engine's services. */

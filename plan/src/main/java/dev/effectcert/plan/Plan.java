@@ -66,6 +66,25 @@ public final class Plan {
         return fromSchedule(seed, profile, manifest, schedule, plan -> Sha256.digestBytes(plan.encodeSchedule()));
     }
 
+    /** Creates a plan without a main deployment, whose quiet window only covers the engine's last permitted resend. */
+    public static Plan createForReplay(long seed, Profile profile, Manifest manifest) {
+        Admission.checkManifest(profile, manifest);
+        Thresholds thresholds = Thresholds.derive(profile.windows(), manifest.timings())
+                .withQuietWindow(manifest.timings()
+                        .redeliveryHorizon()
+                        .plus(profile.windows().redeliverySlack()));
+        return new Plan(
+                profile,
+                manifest,
+                new PlanSettings(
+                        false,
+                        thresholds,
+                        Payloads.Settings.derive(seed, profile.load()),
+                        Collections.emptySortedSet()),
+                new Schedule(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of()),
+                plan -> Sha256.digestBytes(plan.encodeSchedule()));
+    }
+
     /** Creates the plan of another planner's {@code schedule}. {@code digester} computes its schedule digest. */
     public static Plan fromSchedule(
             long seed, Profile profile, Manifest manifest, Schedule schedule, Function<Plan, String> digester) {

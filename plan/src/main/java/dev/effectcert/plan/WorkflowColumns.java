@@ -45,8 +45,8 @@ record WorkflowColumns(
 
     List<PlannedWorkflow> toWorkflows() {
         long count = purposes.stream().mapToLong(PurposeRange::count).sum();
-        if (count == 0 || groups.length != count || hosts.length != count || stepCounts.length != count) {
-            throw new IllegalArgumentException("workflows: the columns are empty or differ in length");
+        if (groups.length != count || hosts.length != count || stepCounts.length != count) {
+            throw new IllegalArgumentException("workflows: the columns differ in length");
         }
         List<PlannedWorkflow> workflows = new ArrayList<>(groups.length);
         int firstStep = 0;

@@ -59,10 +59,14 @@ public record Progress(
      * @param planned grows as traces end and faults reveal points
      * @param retries attempts that did not land, or that noise touched
      */
-    public record ExperimentCounts(int finished, int planned, int retries, int cells) {
+    public record ExperimentCounts(int traces, int finished, int planned, int retries, int cells) {
         ExperimentCounts addCounts(ExperimentCounts other) {
             return new ExperimentCounts(
-                    finished + other.finished, planned + other.planned, retries + other.retries, cells + other.cells);
+                    traces + other.traces,
+                    finished + other.finished,
+                    planned + other.planned,
+                    retries + other.retries,
+                    cells + other.cells);
         }
     }
 

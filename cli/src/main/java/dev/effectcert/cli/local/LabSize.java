@@ -41,7 +41,7 @@ public record LabSize(int shardCount, int agentCount, int laneCount, boolean isS
                 "--agents (at most one for each host group)",
                 agentCount,
                 1,
-                plan.getGroups().size());
+                Math.max(1, plan.getGroups().size()));
         int laneCount = RunSizes.chooseLaneCount(plan.getStepCount(), coreCount / agentCount);
         return new LabSize(
                 shardCount,

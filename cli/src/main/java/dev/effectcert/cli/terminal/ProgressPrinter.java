@@ -90,9 +90,10 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
                 ? ""
                 : String.format(
                         Locale.ROOT,
-                        "  experiments %,d/%,d (%,d retries, %,d cells)",
+                        "  experiments %,d/%,d (%,d traces, %,d retries, %,d cells)",
                         counts.finished(),
                         counts.planned(),
+                        counts.traces(),
                         counts.retries(),
                         counts.cells());
     }

@@ -75,9 +75,16 @@ public final class CellCapacity {
     /** Returns whether a cell may join {@code liveCount} others, of which {@code startingCount} are not ready yet. */
     boolean admitsCell(int liveCount, int startingCount) {
 
-        return liveCount < maxCellCount
-                && startingCount < getMaxStartingCount()
-                && machine.measureAvailableBytes() - (startingCount + 1) * BYTES_PER_STARTING_CELL > reservedBytes
+        return liveCount < maxCellCount && startingCount < getMaxStartingCount() && hasRoom(startingCount);
+    }
+
+    /** Returns whether a cell that takes no further job may keep running, beside {@code retiredCount} others and its replacement. */
+    boolean admitsRetiredCell(int retiredCount) {
+        return retiredCount < maxCellCount && hasRoom(0);
+    }
+
+    private boolean hasRoom(int startingCount) {
+        return machine.measureAvailableBytes() - (startingCount + 1) * BYTES_PER_STARTING_CELL > reservedBytes
                 && Math.max(sandboxUsage.getAsDouble(), machine.measureDescriptorUsage()) < MAX_LIMIT_USAGE;
     }
 

@@ -25,21 +25,18 @@ final class CellPool<C extends CellPool.Member> {
         /** Returns false if the cell did not start, in which case it has been stopped. */
         boolean startCell();
 
+        /** Returns whether a further job may run. */
+        boolean isReusable();
+
         boolean isStopped();
 
         void stopCell(String cause);
     }
 
     interface Job<C> {
-        Result<C> runJob(C cell);
+        /** Returns the jobs that follow from this one. */
+        List<Job<C>> runJob(C cell);
     }
-
-    /**
-     * The end of a job.
-     *
-     * @param isReusable whether a further job may run on its cell
-     */
-    record Result<C>(boolean isReusable, List<Job<C>> furtherJobs) {}
 
     private final CellCapacity capacity;
     private final Supplier<C> cellFactory;
@@ -59,8 +56,8 @@ final class CellPool<C extends CellPool.Member> {
         this.tasks = tasks;
     }
 
-    /** Returns true once every job has run, and false if it gave up because most cells were lost to their jobs or did not start. */
-    boolean runJobs(List<Job<C>> initialJobs) {
+    /** Returns once every job has run, or most cells were lost to their jobs or did not start. */
+    void runJobs(List<Job<C>> initialJobs) {
         jobs.addAll(initialJobs);
         capacity.reserveMemory();
         while (hasWork()) {
@@ -76,7 +73,6 @@ final class CellPool<C extends CellPool.Member> {
                 });
             }
         }
-        return jobs.isEmpty();
     }
 
     private boolean hasWork() {
@@ -98,8 +94,7 @@ final class CellPool<C extends CellPool.Member> {
             if (!idleCells.isEmpty()) {
                 startJob(jobs.remove(), idleCells.remove());
             } else if (countBusyCells() == 0
-                    || (startingCount < jobs.size()
-                            && capacity.admitsCell(countBusyCells() + retiredCount, startingCount))) {
+                    || (startingCount < jobs.size() && capacity.admitsCell(countBusyCells(), startingCount))) {
                 startCell();
             } else {
                 return;
@@ -126,15 +121,15 @@ final class CellPool<C extends CellPool.Member> {
     private void startJob(Job<C> job, C cell) {
         workingCount++;
         tasks.startTask(() -> {
-            Result<C> result = job.runJob(cell);
-            reports.add(() -> finishJob(cell, result));
+            List<Job<C>> furtherJobs = job.runJob(cell);
+            reports.add(() -> finishJob(cell, furtherJobs));
         });
     }
 
-    private void finishJob(C cell, Result<C> result) {
+    private void finishJob(C cell, List<Job<C>> furtherJobs) {
         workingCount--;
-        jobs.addAll(result.furtherJobs());
-        if (result.isReusable()) {
+        jobs.addAll(furtherJobs);
+        if (cell.isReusable()) {
             reuseCount++;
             idleCells.add(cell);
         } else {
@@ -143,15 +138,15 @@ final class CellPool<C extends CellPool.Member> {
         }
     }
 
-    /** Only a cell that runs through the quiet window can prove that an effect was lost, so the first few keep running. */
+    /** A stopped cell has no quiet window, so it denies a pass and proves no lost effect. It is stopped only for lack of capacity. */
     private void retireCell(C cell) {
         if (cell.isStopped()) {
             return;
         }
-        if (retiredCount < capacity.getMaxCellCount() / 4) {
+        if (capacity.admitsRetiredCell(retiredCount)) {
             retiredCount++;
         } else {
-            cell.stopCell("a fault-free workflow did not complete, and its replacement needed the capacity");
+            cell.stopCell("a fault-free workflow did not complete, and the machine has no room for further such cells");
         }
     }
 }

@@ -15,6 +15,9 @@ import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.supervisor.engine.HostCallException;
 import dev.effectcert.supervisor.engine.HostClient;
+import dev.effectcert.supervisor.task.Deadline;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,6 +27,8 @@ import java.util.stream.IntStream;
 
 /** The workflows of a cell, and blocking requests about them, with their records. Thread-safe. */
 final class CellWorkflows {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
     private final Recorder recorder;
     private final DispatchTable dispatches;
     private final int agent;
@@ -42,6 +47,7 @@ final class CellWorkflows {
         final AtomicBoolean isCompleted = new AtomicBoolean();
         volatile boolean isSubmitted;
         volatile boolean isAccepted;
+        volatile boolean isTimedOut;
         volatile String lastResponse = "no host was available";
 
         State(CellWorkflow workflow, Workflow wireForm) {
@@ -64,19 +70,12 @@ final class CellWorkflows {
         this.payloads = payloads;
     }
 
-    synchronized CellWorkflow declareWorkflow(WorkflowSpec spec) {
+    synchronized CellWorkflow declareWorkflow(WorkflowSpec spec, PlannedWorkflow.Purpose purpose) {
         int index = states.size();
         int firstStep = stepCount;
         stepCount += spec.stepCount();
         PlannedWorkflow planned = new PlannedWorkflow(
-                index,
-                PlannedWorkflow.Purpose.SCENARIO,
-                agent,
-                0,
-                firstStep,
-                spec.stepCount(),
-                spec.awaitsDispatch(),
-                spec.branched());
+                index, purpose, agent, 0, firstStep, spec.stepCount(), spec.awaitsDispatch(), spec.branched());
         // Long ids differ only at their end, so that an engine which truncates them confuses them.
         String suffix = WorkflowFactory.formatWorkflowId(index);
         String id = "x".repeat(Math.max(0, spec.minIdLength() - suffix.length())) + suffix;
@@ -134,23 +133,37 @@ final class CellWorkflows {
         });
     }
 
-    /** Lists the workflows that were submitted, and that no status has shown complete. */
-    List<CellWorkflow> listUnfinishedWorkflows() {
-        return states.stream()
-                .filter(state -> state.isSubmitted && !state.isCompleted.get())
-                .map(state -> state.workflow)
-                .toList();
-    }
-
-    /** Does what a client does for an unfinished workflow: it repeats a start that failed, and asks for the status. */
-    void pollWorkflow(CellWorkflow workflow, Host host) {
-        if (states.get(workflow.index()).isAccepted || submitWorkflow(workflow, host)) {
-            queryStatus(workflow, host);
+    /**
+     * Does what a client does for its unfinished workflows, until {@code deadline}: it repeats a start that failed, and asks for the
+     * status. One that has timed out before is asked about, but not awaited.
+     */
+    void awaitWorkflows(List<Host> hosts, Deadline deadline) {
+        for (int round = 0; ; round++) {
+            for (State state : listUnfinished()) {
+                Host host = hosts.get(round % hosts.size());
+                if (state.isAccepted || submitWorkflow(state.workflow, host)) {
+                    queryStatus(state.workflow, host);
+                }
+            }
+            List<State> awaited =
+                    listUnfinished().stream().filter(state -> !state.isTimedOut).toList();
+            if (awaited.isEmpty() || deadline.hasPassed()) {
+                awaited.forEach(this::recordTimeout);
+                return;
+            }
+            Waits.sleepFor(POLL_INTERVAL);
         }
     }
 
-    void recordTimeout(CellWorkflow workflow) {
-        recorder.recordEvent(new WorkflowTimedOut(workflow.index(), states.get(workflow.index()).lastResponse));
+    private List<State> listUnfinished() {
+        return states.stream()
+                .filter(state -> state.isSubmitted && !state.isCompleted.get())
+                .toList();
+    }
+
+    private void recordTimeout(State state) {
+        state.isTimedOut = true;
+        recorder.recordEvent(new WorkflowTimedOut(state.workflow.index(), state.lastResponse));
     }
 
     private static <T> Optional<T> callHost(State state, Host host, HostCall<T> call) {

@@ -17,6 +17,7 @@ import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.LinkProxy;
@@ -36,7 +37,6 @@ import java.util.stream.IntStream;
 /** A {@link Cell} of real processes, and its life cycle. Thread-safe. */
 final class ProcessCell implements Cell, AutoCloseable {
     static final int HOST_COUNT = 3;
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Plan plan;
     private final TaskScope tasks;
@@ -84,7 +84,11 @@ final class ProcessCell implements Cell, AutoCloseable {
         return deployment;
     }
 
-    /** Lists the cell's records so far, with those of its agent's stalls and phases. */
+    void clearRecords() {
+        records.clear();
+    }
+
+    /** Lists the cell's records since {@link #clearRecords}, with those of its agent's stalls and phases. */
     List<EvidenceRecord> listRecords() {
         return List.copyOf(records);
     }
@@ -94,14 +98,15 @@ final class ProcessCell implements Cell, AutoCloseable {
         setListener(new CellListener() {});
         Waits.awaitResult(getInterception().releaseAllMessages());
         faults.healAllFaults();
-        Deadline deadline = Deadline.fromTimeout(getManifest().timings().recoveryDeadline());
-        for (int round = 0; !workflows.listUnfinishedWorkflows().isEmpty() && !deadline.hasPassed(); round++) {
-            for (CellWorkflow workflow : workflows.listUnfinishedWorkflows()) {
-                workflows.pollWorkflow(workflow, deployment.getHost(round % HOST_COUNT));
-            }
-            Waits.sleepFor(POLL_INTERVAL);
-        }
-        workflows.listUnfinishedWorkflows().forEach(workflows::recordTimeout);
+        workflows.awaitWorkflows(
+                List.copyOf(deployment.getHosts()),
+                Deadline.fromTimeout(getManifest().timings().recoveryDeadline()));
+    }
+
+    void runControls() {
+        CellControls controls = new CellControls();
+        setListener(controls);
+        controls.runControls(workflows, deployment, getManifest().timings(), this::finishWorkflows);
     }
 
     /** Kills the processes ahead of the seal. */
@@ -150,7 +155,7 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     @Override
     public CellWorkflow declareWorkflow(WorkflowSpec spec) {
-        return workflows.declareWorkflow(spec);
+        return workflows.declareWorkflow(spec, PlannedWorkflow.Purpose.SCENARIO);
     }
 
     @Override

@@ -17,7 +17,7 @@ public record RunShare(
 
     /** Returns whether this agent runs the main deployment's services. */
     public boolean runsServices() {
-        return agentIndex == SERVICE_AGENT;
+        return agentIndex == SERVICE_AGENT && run.replay() == null;
     }
 
     public boolean ownsGroup(int group) {

@@ -3,7 +3,6 @@ package dev.effectcert.experiment.cell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.experiment.cell.CellPool.Job;
-import dev.effectcert.experiment.cell.CellPool.Result;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.util.ArrayList;
@@ -22,6 +21,12 @@ class CellPoolTest {
     private final class FakeMember implements CellPool.Member {
         final AtomicInteger jobCount = new AtomicInteger();
         volatile boolean isStopped;
+        volatile boolean isReusable = true;
+
+        @Override
+        public boolean isReusable() {
+            return isReusable;
+        }
 
         @Override
         public boolean startCell() {
@@ -47,10 +52,10 @@ class CellPoolTest {
             concurrentJobs.countDown();
             Waits.runBlocking(concurrentJobs::await);
             cell.jobCount.incrementAndGet();
-            return new Result<>(true, List.of(createJob(true)));
+            return List.of(createJob(true));
         };
 
-        assertThat(runJobs(5, Collections.nCopies(50, job))).isTrue();
+        runJobs(5, Collections.nCopies(50, job));
 
         assertThat(cells).hasSize(5).noneMatch(FakeMember::isStopped).allMatch(cell -> cell.jobCount.get() > 0);
         assertThat(cells.stream().mapToInt(cell -> cell.jobCount.get()).sum()).isEqualTo(100);
@@ -58,18 +63,18 @@ class CellPoolTest {
 
     @Test
     void shouldReplaceUnusableCellsAndKeepTheFirstRunning() {
-        assertThat(runJobs(4, Collections.nCopies(6, createJob(false)))).isTrue();
+        runJobs(4, Collections.nCopies(6, createJob(false)));
 
         assertThat(cells)
                 .filteredOn(cell -> cell.jobCount.get() == 1)
                 .hasSize(6)
                 .filteredOn(FakeMember::isStopped)
-                .hasSize(5);
+                .hasSize(2);
     }
 
     @Test
     void shouldGiveUpIfMostJobsLoseTheirCell() {
-        assertThat(runJobs(1, Collections.nCopies(100, createJob(false)))).isFalse();
+        runJobs(1, Collections.nCopies(100, createJob(false)));
 
         assertThat(cells).hasSize(8);
     }
@@ -78,12 +83,12 @@ class CellPoolTest {
     void shouldGiveUpIfNoCellStarts() {
         isStartable = false;
 
-        assertThat(runJobs(4, List.of(createJob(true)))).isFalse();
+        runJobs(4, List.of(createJob(true)));
 
         assertThat(cells).hasSize(8).allMatch(cell -> cell.jobCount.get() == 0);
     }
 
-    private boolean runJobs(int maxCellCount, List<Job<FakeMember>> jobs) {
+    private void runJobs(int maxCellCount, List<Job<FakeMember>> jobs) {
         Thread testThread = Thread.currentThread();
         try (TaskScope tasks = new TaskScope(_ -> testThread.interrupt())) {
             CellPool<FakeMember> pool = new CellPool<>(
@@ -93,14 +98,15 @@ class CellPoolTest {
                         return cells.getLast();
                     },
                     tasks);
-            return pool.runJobs(jobs);
+            pool.runJobs(jobs);
         }
     }
 
     private static Job<FakeMember> createJob(boolean isReusable) {
         return cell -> {
             cell.jobCount.incrementAndGet();
-            return new Result<>(isReusable, List.of());
+            cell.isReusable = isReusable;
+            return List.of();
         };
     }
 }

@@ -1,0 +1,137 @@
+package dev.effectcert.experiment.cell;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.experiment.cell.CellPool.Job;
+import dev.effectcert.plan.experiment.Enumerator;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
+
+/**
+ * Turns this agent's share of a run's experiments into jobs: traces, then the experiments that follow from each, and
+ * retries. Thread-safe.
+ *
+ * <p>Agents exchange nothing. Each traces every fault-free workflow, and takes its share of the single faults. One agent
+ * traces a fault, and runs all pairs that begin with it.
+ */
+final class ExperimentScheduler {
+    static final int MAX_TRACE_ATTEMPTS = 3;
+    static final int MAX_REQUIRED_ATTEMPTS = 6;
+    static final int MAX_OPTIONAL_ATTEMPTS = 2;
+    // A record must fit a batch of the witness.
+    private static final int EXPERIMENTS_PER_RECORD = 32;
+
+    private final RunDescription run;
+    private final int agent;
+    private final Set<Experiment> requiredExperiments = ConcurrentHashMap.newKeySet();
+    private final Set<Experiment> optionalExperiments = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger finishedCount = new AtomicInteger();
+    private final AtomicInteger retryCount = new AtomicInteger();
+    private final AtomicInteger traceCount = new AtomicInteger();
+
+    ExperimentScheduler(RunDescription run, int agent) {
+        this.run = run;
+        this.agent = agent;
+    }
+
+    /** The first job, from which all others follow. */
+    List<Job<ExperimentCell>> planRun(ExperimentCell cell) {
+        if (run.replay() != null) {
+            return planExperiments(cell, List.of(run.replay()), /* isRequired= */ true);
+        }
+        List<Experiment> bases = Enumerator.listBases(run.manifest(), getPairsPerFault()).stream()
+                .filter(base -> base.injections().isEmpty() || isOwn(base))
+                .toList();
+        bases.stream()
+                .gather(Gatherers.windowFixed(EXPERIMENTS_PER_RECORD))
+                .forEach(part -> cell.recordEvent(new TracesPlanned(part)));
+        return bases.stream()
+                .map(base -> createTraceJob(base, MAX_TRACE_ATTEMPTS))
+                .toList();
+    }
+
+    ExperimentProgress getProgress(int cellCount) {
+        return new ExperimentProgress(
+                traceCount.get(),
+                finishedCount.get(),
+                requiredExperiments.size() + optionalExperiments.size(),
+                retryCount.get(),
+                cellCount);
+    }
+
+    private Job<ExperimentCell> createTraceJob(Experiment base, int remainingAttempts) {
+        return cell -> {
+            Optional<Trace> trace = cell.traceExperiment(base);
+            if (trace.isEmpty() && remainingAttempts > 1) {
+                retryCount.incrementAndGet();
+                return List.of(createTraceJob(base, remainingAttempts - 1));
+            }
+            traceCount.incrementAndGet();
+            return trace.map(result -> planFromTrace(cell, result)).orElse(List.of());
+        };
+    }
+
+    private List<Job<ExperimentCell>> planFromTrace(ExperimentCell cell, Trace trace) {
+        List<Experiment> required = Enumerator.listRequired(run.manifest(), trace);
+        List<Experiment> pairs = Enumerator.listOptional(run.manifest(), trace, run.seed(), getPairsPerFault());
+        List<Job<ExperimentCell>> jobs =
+                new ArrayList<>(planExperiments(cell, selectOwn(trace, required), /* isRequired= */ true));
+        jobs.addAll(planExperiments(cell, selectOwn(trace, pairs), /* isRequired= */ false));
+        return jobs;
+    }
+
+    private List<Job<ExperimentCell>> planExperiments(
+            ExperimentCell cell, List<Experiment> candidates, boolean isRequired) {
+        List<Experiment> experiments = new ArrayList<>(candidates);
+        experiments.removeIf(experiment -> requiredExperiments.contains(experiment)
+                || !(isRequired ? requiredExperiments : optionalExperiments).add(experiment));
+        experiments.stream()
+                .gather(Gatherers.windowFixed(EXPERIMENTS_PER_RECORD))
+                .forEach(part -> cell.recordEvent(new ExperimentsPlanned(part, isRequired)));
+        int attemptCount = isRequired ? MAX_REQUIRED_ATTEMPTS : MAX_OPTIONAL_ATTEMPTS;
+        return experiments.stream()
+                .map(experiment -> createExperimentJob(experiment, attemptCount))
+                .toList();
+    }
+
+    /** A retry joins the end of the queue, so one period of noise does not use up all attempts. */
+    private Job<ExperimentCell> createExperimentJob(Experiment experiment, int remainingAttempts) {
+        return cell -> {
+            // A pair whose second point does not occur after its first fault would miss it again.
+            boolean needsRetry = cell.runExperiment(experiment)
+                    .map(attempt -> attempt.needsRetry()
+                            && (requiredExperiments.contains(experiment)
+                                    || attempt.status() != Status.POINT_NOT_REACHED))
+                    .orElse(true);
+            if (needsRetry && remainingAttempts > 1) {
+                retryCount.incrementAndGet();
+                return List.of(createExperimentJob(experiment, remainingAttempts - 1));
+            }
+            finishedCount.incrementAndGet();
+            return List.of();
+        };
+    }
+
+    private List<Experiment> selectOwn(Trace trace, List<Experiment> experiments) {
+        return trace.base().injections().isEmpty()
+                ? experiments.stream().filter(this::isOwn).toList()
+                : experiments;
+    }
+
+    private boolean isOwn(Experiment experiment) {
+        return Math.floorMod(experiment.computeId().hashCode(), run.agentCount()) == agent;
+    }
+
+    private int getPairsPerFault() {
+        return run.profile().findExperiments().orElseThrow().pairsPerFault();
+    }
+}

@@ -1,0 +1,80 @@
+package dev.effectcert.experiment.cell;
+
+import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.supervisor.Machine;
+import dev.effectcert.supervisor.engine.RunDirectory;
+import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.task.Waits;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** This agent's experiments in one run, and their cells, which run until it is closed. Thread-safe. */
+public final class Experiments implements AutoCloseable {
+    private final RunContext context;
+    private final LinkProxy proxy;
+    private final RunDirectory directory;
+    private final Sandbox sandbox;
+    private final CellCapacity capacity;
+    private final ExperimentScheduler scheduler;
+    private final List<SupervisedCell> cells = new CopyOnWriteArrayList<>();
+    private volatile CompletableFuture<?> completion = CompletableFuture.completedFuture(true);
+
+    public Experiments(RunContext context, LinkProxy proxy, RunDirectory directory, Sandbox sandbox, int maxCellCount) {
+        this.context = context;
+        this.proxy = proxy;
+        this.directory = directory;
+        this.sandbox = sandbox;
+        capacity = new CellCapacity(maxCellCount, Machine.CURRENT, sandbox::getUsageShare);
+        scheduler =
+                new ExperimentScheduler(context.share().run(), context.share().agentIndex());
+    }
+
+    /** Starts the run's experiments, if it has any, in the processor time that the main deployment leaves. */
+    public void startExperiments() {
+        if (context.share().run().hasCells()) {
+            CellPool<ExperimentCell> pool = new CellPool<>(capacity, this::createCell, context.tasks());
+            completion = context.tasks().forkTask(() -> pool.runJobs(List.of(scheduler::planRun)));
+        }
+    }
+
+    /** Blocks until the experiments have ended. The main deployment must have no further work. */
+    public void finishExperiments() {
+        capacity.noteMainDeploymentIdle();
+        Waits.awaitResult(completion);
+    }
+
+    public List<Host> listHosts() {
+        return cells.stream().flatMap(cell -> cell.listRunningHosts().stream()).toList();
+    }
+
+    public ExperimentProgress getProgress() {
+        return scheduler.getProgress(cells.size());
+    }
+
+    @Override
+    public void close() {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            cells.forEach(cell -> executor.execute(cell::close));
+        }
+    }
+
+    private ExperimentCell createCell() {
+        int number = cells.size() * context.share().run().agentCount()
+                + context.share().agentIndex();
+        cells.add(new SupervisedCell(
+                context.plan(),
+                context.tasks(),
+                tasks -> new ProcessCell(
+                        number,
+                        context,
+                        proxy,
+                        context.createLauncher(directory, sandbox, ProcessCell.HOST_COUNT),
+                        tasks)));
+        return cells.getLast();
+    }
+}
