@@ -1,0 +1,138 @@
+package dev.effectcert.evidence.experiment;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
+import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
+import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
+import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
+import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Derives the status of one attempt from its records, the first of which is its {@link ExperimentStarted}. */
+final class AttemptEvaluator {
+    private final List<EvidenceRecord> records;
+    private final Experiment experiment;
+    private final Set<RecordId> usedProofs = new HashSet<>();
+
+    AttemptEvaluator(List<EvidenceRecord> records) {
+        this.records = List.copyOf(records);
+        experiment = ((ExperimentStarted) records.getFirst().event()).experiment();
+    }
+
+    ExperimentAttempt evaluateAttempt(List<NoisePeriod> noise) {
+        if (!(records.getLast().event() instanceof ExperimentEnded)) {
+            return createAttempt(Status.UNFINISHED, "it did not end");
+        }
+        return noise.stream()
+                .filter(this::touchesAttempt)
+                .min(Comparator.comparing(NoisePeriod::status))
+                .map(period -> createAttempt(period.status(), period.description()))
+                .orElseGet(this::evaluateInjections);
+    }
+
+    /** Once a fault is applied, a stall or an exit of the engine may be its consequence, which every retry would repeat. */
+    private boolean touchesAttempt(NoisePeriod period) {
+        if (period.endNs() <= records.getFirst().timeNs()
+                || period.startNs() >= records.getLast().timeNs()) {
+            return false;
+        }
+        return period.status() == Status.LAB_NOISE
+                || records.stream()
+                        .noneMatch(
+                                record -> record.event() instanceof PointReached && record.timeNs() <= period.endNs());
+    }
+
+    private ExperimentAttempt evaluateInjections() {
+        for (int index = 0; index < experiment.injections().size(); index++) {
+            Status status = evaluateInjection(index);
+            if (status != Status.LANDED) {
+                String problem = switch (status) {
+                    case POINT_NOT_REACHED -> "did not reach its point";
+                    case INAPPLICABLE -> "had nothing to act on";
+                    default -> "was not applied";
+                };
+                return createAttempt(status, "fault " + (index + 1) + " " + problem);
+            }
+        }
+        return createAttempt(Status.LANDED, "");
+    }
+
+    private Status evaluateInjection(int index) {
+        List<EvidenceRecord> sincePoint = records.stream()
+                .dropWhile(record -> !(record.event() instanceof PointReached point && point.injection() == index))
+                .toList();
+        if (sincePoint.isEmpty()) {
+            return Status.POINT_NOT_REACHED;
+        }
+        if (hasEvent(event -> event instanceof ActionInapplicable inapplicable && inapplicable.injection() == index)) {
+            return Status.INAPPLICABLE;
+        }
+        if (!hasEvent(new ActionApplied(index)::equals)) {
+            return Status.ACTION_NOT_APPLIED;
+        }
+        Class<? extends Event> proofType =
+                getProofType(experiment.injections().get(index).action());
+        for (EvidenceRecord record : sincePoint) {
+            if (proofType.isInstance(record.event()) && usedProofs.add(record.id())) {
+                return record.event() instanceof FaultDeclared(Fault fault) ? evaluateFault(fault) : Status.LANDED;
+            }
+        }
+        return Status.ACTION_NOT_APPLIED;
+    }
+
+    /** The interpreter's word is not enough: the part of the harness that acted must have recorded it too. */
+    private static Class<? extends Event> getProofType(ActionKind action) {
+        return switch (action) {
+            case DELAY_MESSAGE, RACE_POLLS -> MessageHeld.class;
+            case DROP_MESSAGE, RESET_CONNECTIONS -> ConnectionsReset.class;
+            case CRASH_HOST, STOP_HOST, PAUSE_HOST, PARTITION_HOST, RESTART_OTHER_HOST, CRASH_SERVICES, WITHHOLD_ACK ->
+                FaultDeclared.class;
+            case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
+                AttemptRefused.class;
+            case WITHHOLD_ALL_ACKS -> AckAnomaly.class;
+            case SUBMIT_AGAIN -> WorkflowSubmitted.class;
+            case DISPATCH_TO_RIVALS -> Dispatched.class;
+            case HOLD_STEP, OCCUPY_WORKERS -> GateOpened.class;
+        };
+    }
+
+    private Status evaluateFault(Fault fault) {
+        if (hasEvent(event -> event instanceof FaultLanded landing && landing.fault() == fault.id())) {
+            return Status.LANDED;
+        }
+        // These two are confirmed only by traffic, which the engine need not send.
+        boolean needsTraffic = fault.kind() == Fault.Kind.PARTITION || fault.kind() == Fault.Kind.WITHHELD_ACK;
+        return needsTraffic && hasEvent(new FaultSkipped(fault.id(), SkipReason.NOT_CONFIRMED)::equals)
+                ? Status.INAPPLICABLE
+                : Status.ACTION_NOT_APPLIED;
+    }
+
+    private boolean hasEvent(Predicate<Event> condition) {
+        return records.stream().map(EvidenceRecord::event).anyMatch(condition);
+    }
+
+    private ExperimentAttempt createAttempt(Status status, String cause) {
+        return new ExperimentAttempt(experiment, status, cause, records);
+    }
+}

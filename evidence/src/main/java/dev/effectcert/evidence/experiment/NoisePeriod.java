@@ -1,0 +1,44 @@
+package dev.effectcert.evidence.experiment;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.WitnessStalled;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import java.time.Duration;
+import java.util.Optional;
+
+/** A disturbance that no experiment asked for. */
+record NoisePeriod(Status status, long startNs, long endNs, String description) {
+    static Optional<NoisePeriod> findNoise(EvidenceRecord record, Duration stallThreshold) {
+        return switch (record.event()) {
+            case AgentStalled stall
+            when stall.durationNs() >= stallThreshold.toNanos() ->
+                createPeriod(Status.LAB_NOISE, record, stall.durationNs(), "the agent stalled");
+            case WitnessStalled stall
+            when stall.durationNs() >= stallThreshold.toNanos() ->
+                createPeriod(Status.LAB_NOISE, record, stall.durationNs(), "the witness stalled");
+            case HostStalled stall ->
+                createPeriod(
+                        Status.ENGINE_NOISE,
+                        record,
+                        stall.durationNs(),
+                        "host " + stall.sender().host() + " stalled");
+            case HostExited exit
+            when !exit.requested() ->
+                createPeriod(
+                        Status.ENGINE_NOISE, record, 0, "host " + exit.sender().host() + " exited by itself");
+            case ServiceExited exit ->
+                createPeriod(Status.ENGINE_NOISE, record, 0, "service " + exit.service() + " exited by itself");
+            default -> Optional.empty();
+        };
+    }
+
+    private static Optional<NoisePeriod> createPeriod(
+            Status status, EvidenceRecord record, long durationNs, String description) {
+        return Optional.of(new NoisePeriod(
+                status, record.timeNs() - durationNs, record.timeNs(), description + " (record " + record.id() + ")"));
+    }
+}
