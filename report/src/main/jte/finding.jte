@@ -8,13 +8,13 @@
 @param HtmlReport report
 <details class="finding" open="${expanded}">
   <summary>
-    <b>${view.finding().id()}</b> <code>${view.finding().reason().getCode()}</code>
-    @if(view.cause() != null)<b>${view.cause().getTitle()}.</b>@endif
-    ${view.finding().message()}
+    <b>${view.getFinding().id()}</b> <code>${view.getFinding().reason().getCode()}</code>
+    @if(view.history().cause() != null)<b>${view.history().cause().getTitle()}.</b>@endif
+    ${view.getFinding().message()}
   </summary>
   @template.story(view, report)
   @if(!view.events().isEmpty())
-    <p class="muted">${view.plannedStep()}</p>
+    <p class="muted">${view.history().plannedStep()}</p>
     @if(!view.listEffects().isEmpty())
       <table class="effects">
         <tr><th>Effect</th><th>Sender</th><th>logicalId</th><th>deliveryId</th><th>executionId</th></tr>
@@ -35,7 +35,7 @@
       <table>
         <tr><th class="number">Time</th><th>Record</th><th>Actor</th><th>Event</th></tr>
         @for(StepEvent event : view.events())
-          <tr class="${view.finding().records().contains(event.getId()) ? "cited" : null}">
+          <tr class="${view.getFinding().records().contains(event.getId()) ? "cited" : null}">
             <td class="number">${event.formatTime()}</td>
             <td class="nowrap">${event.getId().toString()}</td>
             <td class="nowrap">${event.formatActor()}</td>
@@ -49,12 +49,11 @@
     @endif
   @endif
   <dl>
-    @if(!view.finding().records().isEmpty())
-      <dt>Cited records</dt><dd><code>${view.finding().records().toString()}</code></dd>
+    @if(!view.getFinding().records().isEmpty())
+      <dt>Cited records</dt><dd><code>${view.getFinding().records().toString()}</code></dd>
     @endif
-    @if(!view.plannedStep().isEmpty())
-      <dt>Full history</dt><dd><code>${report.commands().formatExplain(view.finding())}</code></dd>
+    @if(!view.history().plannedStep().isEmpty())
+      <dt>Full history</dt><dd><code>${report.commands().formatExplain(view.getFinding())}</code></dd>
     @endif
-    <dt>Whole run</dt><dd><code>${report.commands().formatRun(report.run())}</code></dd>
   </dl>
 </details>

@@ -55,6 +55,10 @@
     </section>
   @endfor
 
+  @if(report.verdict().coverage().experiments() != null)
+    @template.experiments(report)
+  @endif
+
   @if(report.signature() != null)
     <section id="timeline">
       <h2>Timeline</h2>

@@ -1,13 +1,22 @@
+@import dev.effectcert.plan.experiment.Experiment
 @import dev.effectcert.report.html.FindingView
 @import dev.effectcert.report.html.HtmlReport
 @param FindingView view
 @param HtmlReport report
-@if(!view.story().isEmpty())
-  <p class="story">${view.story()}</p>
+!{Experiment experiment = report.findReplayedExperiment(view.getFinding()).orElse(null);}
+@if(!view.history().story().isEmpty())
+  <p class="story">${view.history().story()}</p>
 @endif
 <dl>
-  @if(view.cause() != null)
-    <dt>Likely cause</dt><dd class="cause"><b>${view.cause().getTitle()}.</b> ${view.cause().getAdvice()}</dd>
+  @if(view.history().cause() != null)
+    <dt>Likely cause</dt><dd class="cause"><b>${view.history().cause().getTitle()}.</b> ${view.history().cause().getAdvice()}</dd>
+  @endif
+  @if(experiment != null)
+    <dt>${view.getFinding().experiment() == null ? "Also shown by" : "Experiment"}</dt>
+    <dd><code>${experiment.computeId()}</code> ${experiment.describeExperiment()}</dd>
+    <dt>Replay</dt><dd><code class="command">${report.commands().formatReplay(view.getFinding().id())}</code></dd>
+  @else
+    <dt>Reproduce</dt><dd><code class="command">${report.commands().formatRun(report.run())}</code></dd>
   @endif
 </dl>
 @if(!view.events().isEmpty())

@@ -50,6 +50,19 @@
   .finding { margin-top: 6px; border-top: 1px solid var(--rule); }
   .finding > summary code { color: var(--color); font-weight: 700; }
 
+  .map { width: auto; font-size: 12px; }
+  .map td, .map th { padding: 1px; vertical-align: middle; }
+  .map td:first-child { min-width: 200px; padding-right: 8px; }
+  .map th { vertical-align: bottom; font-weight: 400; }
+  .map th span { writing-mode: vertical-rl; rotate: 180deg; line-height: 16px; }
+  .grades > span { margin-right: 10px; }
+  .grades b { display: inline-block; width: 16px; border-radius: 3px; background: color-mix(in srgb, var(--color) 16%, transparent); color: var(--color); font-size: 11px; line-height: 16px; text-align: center; }
+  .no-repeat { --color: var(--green); }
+  .explained-repeat, .avoidable-repeat { --color: var(--blue); }
+  .not-landed { --color: var(--purple); }
+  .violation { --color: var(--red); }
+  .grades :is(.violation, .blocked, .not-landed) { background: var(--color); color: var(--card); }
+
   figure { margin: 8px 0 0; overflow-x: auto; }
   .diagram { max-width: 100%; }
   .narrow { display: none; flex-wrap: wrap; column-gap: 12px; }

@@ -60,7 +60,7 @@
     !{HtmlReport.Section section = report.sections().getFirst();}
     !{FindingView first = section.findings().getFirst();}
     <div id="first-finding">
-      <p><b>${first.finding().id()}</b> ${first.finding().message()} <a href="#${section.result().id().getCode()}">Details</a></p>
+      <p><b>${first.getFinding().id()}</b> ${first.getFinding().message()} <a href="#${section.result().id().getCode()}">Details</a></p>
       @template.story(first, report)
     </div>
   @endif

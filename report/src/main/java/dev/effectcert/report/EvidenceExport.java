@@ -3,6 +3,7 @@ package dev.effectcert.report;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.protocol.Json;
 import java.io.IOException;
@@ -11,10 +12,12 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes evidence as JSON Lines, for a judge other than ours. */
 public final class EvidenceExport {
-    private record Line(int agent, long sequence, long timeNs, String type, Event event) {}
+    private record Line(
+            int agent, long sequence, long timeNs, @Nullable Integer cell, String type, Event event) {}
 
     private EvidenceExport() {}
 
@@ -35,12 +38,14 @@ public final class EvidenceExport {
     }
 
     private static void writeLine(EvidenceRecord record, OutputStream output) {
-        Event event = record.event();
+        Integer cell = record.event() instanceof InCell envelope ? Integer.valueOf(envelope.cell()) : null;
+        Event event = record.event() instanceof InCell envelope ? envelope.event() : record.event();
         try {
             output.write(Json.encode(new Line(
                     record.id().agent(),
                     record.id().sequence(),
                     record.timeNs(),
+                    cell,
                     event.getClass().getSimpleName(),
                     event)));
             output.write('\n');

@@ -2,6 +2,7 @@ package dev.effectcert.report;
 
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,15 @@ final class Exclusions {
         List<String> exclusions = new ArrayList<>();
         if (verdict.counts().experiments() == 0) {
             exclusions.add("Faults at each of the engine's own messages: no experiment landed in this run.");
+        }
+        Coverage.Experiments experiments = verdict.coverage().experiments();
+        if (experiments != null && experiments.workflowHidden()) {
+            exclusions.add(
+                    "Messages that resemble idle traffic: no message showed the workflow's id, as under TLS, so the experiments may have missed some.");
+        }
+        if (experiments != null && experiments.dispatchDiffers()) {
+            exclusions.add(
+                    "Proven races of the production claim: a dispatched claim sent requests that the traced claim did not.");
         }
         if (manifest.timings().takeoverTimeout() == null) {
             exclusions.add("An owner that resumes after a takeover: the manifest declares no takeoverTimeout.");

@@ -111,6 +111,15 @@ public final class RunOutput {
         }
     }
 
+    /** Reads the verdict of a directory that a user named, or throws {@link InvalidInputException}. */
+    public static Verdict readVerdict(Path outputDirectory) throws IOException {
+        Path file = outputDirectory.resolve(VERDICT_FILE);
+        if (Files.notExists(file)) {
+            throw new InvalidInputException(file + ": no such file");
+        }
+        return Verdict.decodeJson(Files.readAllBytes(file));
+    }
+
     /** Throws {@link InvalidInputException} if the directory has a verdict that names another schedule than {@code evidence} has. */
     public static void checkSchedule(Path outputDirectory, Bundle evidence) throws IOException {
         // The evidence digest covers a stored schedule, but not one that was rebuilt.

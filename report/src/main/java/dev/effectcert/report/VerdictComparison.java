@@ -85,7 +85,7 @@ public final class VerdictComparison {
         return lines;
     }
 
-    private static String describeRow(RequirementResult row) {
+    public static String describeRow(RequirementResult row) {
         return row.status().getCode() + " (" + row.reason().getCode() + ")";
     }
 

@@ -3,6 +3,7 @@ package dev.effectcert.verdict;
 import dev.effectcert.plan.Fault;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a run exercised.
@@ -17,6 +18,7 @@ import java.util.SortedMap;
  * @param loadEffectsPerSecond the load's delivered steps, divided by the time from its start to its last completion
  * @param abandonedStepCount the steps without an effect that the engine reported as abandoned
  * @param quietWindowObserved whether the run ended with a full quiet window
+ * @param experiments null if the profile has none
  */
 public record Coverage(
         SortedMap<Integer, Integer> provenRacesByWidth,
@@ -29,7 +31,27 @@ public record Coverage(
         List<Finding> explainedRepeats,
         long loadEffectsPerSecond,
         long abandonedStepCount,
-        boolean quietWindowObserved) {
+        boolean quietWindowObserved,
+        @Nullable Experiments experiments) {
+
+    /**
+     * The experiments on cells.
+     *
+     * @param required those that a pass needs to land or to be inapplicable: every single fault
+     * @param optionalLanded the others that landed, such as sampled pairs of faults
+     * @param discardedAttempts the attempts that did not land, whether or not a later one did
+     * @param workflowHidden whether no message of a traced workflow contained its id
+     * @param dispatchDiffers whether a dispatched claim sent a request that no traced claim did
+     */
+    public record Experiments(
+            int cells,
+            int required,
+            int requiredLanded,
+            int requiredInapplicable,
+            int optionalLanded,
+            int discardedAttempts,
+            boolean workflowHidden,
+            boolean dispatchDiffers) {}
 
     /**
      * The scenarios of one name.

@@ -43,6 +43,10 @@ public record Finding(
         return new Finding(id, reason, newCell, newExperiment, step, location + ": " + message, records);
     }
 
+    public Finding withExperiment(String newExperiment) {
+        return new Finding(id, reason, cell, newExperiment, step, message, records);
+    }
+
     public static Finding createForRun(Reason reason, String message, RecordId... records) {
         return new Finding(reason, null, message, List.of(records));
     }

@@ -56,7 +56,7 @@ public record Verdict(
     public record Engine(String name, @Nullable String version) {}
 
     /**
-     * The size of the run. Canaries and control races are not counted.
+     * The size of the run. Canaries and control races are not counted, and cells only in {@code experiments}.
      *
      * @param hosts as planned, like {@code workflows} and {@code steps}
      * @param effects the distinct delivery ids of each step, summed

@@ -1,12 +1,18 @@
 package dev.effectcert.cli.offline;
 
 import dev.effectcert.cli.terminal.TerminalText;
+import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.RunOutput;
+import dev.effectcert.report.text.CellHistories;
+import dev.effectcert.report.text.FindingHistory;
+import dev.effectcert.report.text.Formats;
 import dev.effectcert.report.text.LostDispatches;
 import dev.effectcert.report.text.StepDescriber;
 import dev.effectcert.report.text.StepEvent;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.experiment.ExperimentResult;
 import dev.effectcert.verdict.history.StepHistories;
 import dev.effectcert.verdict.history.StepHistory;
 import java.io.IOException;
@@ -20,19 +26,35 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "explain", description = "Prints the history of one step from a run's evidence.")
+@Command(name = "explain", description = "Prints the history of one step, finding or experiment from a run's evidence.")
 public final class ExplainCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "DIR", description = "The output directory of a run.")
     Path outputDirectory = Path.of("");
 
-    @Parameters(index = "1", paramLabel = "STEP", description = "The step's index, as findings give it.")
-    int step;
+    @Parameters(
+            index = "1",
+            paramLabel = "STEP|FINDING",
+            description =
+                    "The index of a step of the main deployment, the id of a finding, such as F1, or the id of an experiment.")
+    String target = "";
 
     @Option(names = "--all", description = "Lists every dispatch. Default: a series of lost dispatches is summarized.")
     boolean shouldListAll;
 
     @Override
     public Integer call() throws IOException {
+        if (target.matches("-?\\d{1,9}")) {
+            return explainStep(Integer.parseInt(target));
+        }
+        StoredRun run = StoredRun.openDirectory(outputDirectory);
+        return printText(
+                run.evidence(),
+                run.findFinding(target)
+                        .map(finding -> explainFinding(run, finding))
+                        .orElseGet(() -> explainExperiment(run)));
+    }
+
+    private int explainStep(int step) throws IOException {
         Bundle bundle = RunOutput.openEvidence(outputDirectory);
         ForkJoinTask<?> hashing = ForkJoinTask.adapt(bundle::hashStreams).fork();
         Plan plan = bundle.getPlan();
@@ -42,19 +64,68 @@ public final class ExplainCommand implements Callable<Integer> {
         StepHistory history = StepHistories.loadHistories(evidence, plan, List.of(step))
                 .firstEntry()
                 .getValue();
+        return printText(
+                evidence,
+                StepDescriber.describePlan(plan, step) + "\n\n"
+                        + formatEvents(StepDescriber.describeHistory(plan, history), Set.of()));
+    }
 
-        List<StepEvent> events = StepDescriber.describeHistory(plan, history);
+    private String explainFinding(StoredRun run, Finding finding) {
+        FindingHistory history =
+                FindingHistory.loadHistory(run.evidence(), run.cells().cells(), finding);
+        String experiment = finding.experiment() == null
+                ? ""
+                : "Experiment %s. %s\n"
+                        .formatted(
+                                finding.experiment(),
+                                run.getExperiment(finding.experiment())
+                                        .experiment()
+                                        .describeExperiment());
+        return history.formatSummary()
+                + experiment
+                + (history.events().isEmpty()
+                        ? "Cited records: " + finding.records() + "\n"
+                        : "\n" + history.plannedStep() + " The finding cites the records with a *.\n\n"
+                                + formatEvents(history.events(), Set.copyOf(finding.records())));
+    }
+
+    private String explainExperiment(StoredRun run) {
+        ExperimentResult result = run.getExperiment(target);
+        StringBuilder text = new StringBuilder("Experiment %s: %s. %s\n"
+                .formatted(
+                        target,
+                        Formats.formatConstant(result.getGrade()),
+                        result.experiment().describeExperiment()));
+        result.findings().forEach(finding -> text.append(finding.message()).append('\n'));
+        for (ExperimentResult.CellAttempt entry : result.attempts()) {
+            text.append("\nOn cell %s: %s\n"
+                            .formatted(
+                                    entry.cell().getCell(),
+                                    Formats.formatConstant(entry.attempt().status())))
+                    .append(formatEvents(CellHistories.describeAttempt(entry.cell(), entry.attempt()), Set.of()));
+        }
+        return text.toString();
+    }
+
+    private String formatEvents(List<StepEvent> events, Set<RecordId> citedRecords) {
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("TIME", "RECORD", "ACTOR", "EVENT"));
-        for (StepEvent event : shouldListAll ? events : LostDispatches.collapseSeries(events, Set.of())) {
-            rows.add(List.of(event.formatTime(), event.getId().toString(), event.formatActor(), event.description()));
+        for (StepEvent event : shouldListAll ? events : LostDispatches.collapseSeries(events, citedRecords)) {
+            rows.add(List.of(
+                    event.formatTime(),
+                    event.getId() + (citedRecords.contains(event.getId()) ? " *" : ""),
+                    event.formatActor(),
+                    event.description()));
         }
+        return TerminalText.formatTable(rows);
+    }
+
+    private static int printText(DefectCollector evidence, String text) {
         if (evidence.hasDefects()) {
             // On standard output, so that a saved or pasted history keeps the warning.
             System.out.println("NOT VERIFIED: the evidence is defective, so records may be missing or altered.\n");
         }
-        System.out.println(StepDescriber.describePlan(plan, step) + "\n");
-        System.out.print(TerminalText.escapeControls(TerminalText.formatTable(rows)));
+        System.out.print(TerminalText.escapeControls(text));
         return evidence.reportDefects();
     }
 }

@@ -2,16 +2,18 @@ package dev.effectcert.report.html;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.report.text.FindingHistory;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
-import dev.effectcert.verdict.history.StepHistories;
-import dev.effectcert.verdict.history.StepHistory;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
+import dev.effectcert.verdict.experiment.ExperimentShrinker;
+import dev.effectcert.verdict.experiment.JudgedCells;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
@@ -19,7 +21,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ public record HtmlReport(
         RunDescription run,
         RunCommands commands,
         List<Section> sections,
+        JudgedCells cells,
         @Nullable RunCharts charts,
         @Nullable Signature signature) {
     private static final System.Logger LOG = System.getLogger(HtmlReport.class.getName());
@@ -57,23 +61,39 @@ public record HtmlReport(
                             verdict.coverage().quietWindowObserved()
                                     ? verdict.timings().quietWindowMs()
                                     : 0));
-            return new HtmlReport(verdict, run, commands, createSections(verdict, evidence), charts, signature)
+            JudgedCells cells = ExperimentJudge.judgeCells(evidence);
+            List<FindingHistory> histories =
+                    FindingHistory.loadHistories(evidence, cells.cells(), selectFindings(verdict));
+            return new HtmlReport(verdict, run, commands, createSections(verdict, histories), cells, charts, signature)
                     .renderPage();
         } catch (RuntimeException e) {
             LOG.log(System.Logger.Level.WARNING, "Cannot draw the diagrams and plots of run " + run.runId(), e);
-            List<Section> sections = listResultsWithFindings(verdict).stream()
-                    .map(result -> new Section(
-                            result,
-                            result.findings().stream()
-                                    .map(FindingView::createWithoutStep)
-                                    .toList()))
-                    .toList();
-            return new HtmlReport(verdict, run, commands, sections, null, signature).renderPage();
+            return new HtmlReport(
+                            verdict,
+                            run,
+                            commands,
+                            createSections(verdict, List.of()),
+                            JudgedCells.NONE,
+                            null,
+                            signature)
+                    .renderPage();
         }
     }
 
     public static String renderUnpublished(Verdict verdict, RunDescription run, RunCommands commands) {
-        return new HtmlReport(verdict, run, commands, List.of(), null, null).renderPage();
+        return new HtmlReport(verdict, run, commands, List.of(), JudgedCells.NONE, null, null).renderPage();
+    }
+
+    /** Returns the experiment that {@code replay} tries first for {@code finding}. */
+    public Optional<Experiment> findReplayedExperiment(Finding finding) {
+        return ExperimentShrinker.findSmallest(finding, cells);
+    }
+
+    /** Incomplete evidence would show effects as lost. */
+    public List<CoverageMap> listCoverageMaps() {
+        return verdict.getResult(Requirement.EVIDENCE_COMPLETE).status() == Status.MET
+                ? CoverageMap.createMaps(cells.experiments().values())
+                : List.of();
     }
 
     public String formatSettings() {
@@ -94,46 +114,31 @@ public record HtmlReport(
                 .toList();
     }
 
-    private static List<Section> createSections(Verdict verdict, EvidenceSource evidence) {
-        List<RequirementResult> results = listResultsWithFindings(verdict);
-        if (results.isEmpty()) {
-            return List.of();
-        }
-        Plan plan = evidence.getPlan();
-        Map<Requirement, Set<Finding>> selected = selectFindings(results, plan);
-        Map<Integer, StepHistory> histories = StepHistories.loadHistories(
-                evidence,
-                plan,
-                selected.values().stream()
-                        .flatMap(Set::stream)
-                        .map(Finding::step)
-                        .toList());
-        return results.stream()
+    private static List<Section> createSections(Verdict verdict, List<FindingHistory> histories) {
+        Map<Finding, FindingHistory> historiesByFinding =
+                histories.stream().collect(Collectors.toMap(FindingHistory::finding, Function.identity()));
+        return listResultsWithFindings(verdict).stream()
                 .map(result -> new Section(
                         result,
                         result.findings().stream()
-                                .map(finding -> FindingView.create(
-                                        finding,
-                                        plan,
-                                        selected.getOrDefault(result.id(), Set.of())
-                                                        .contains(finding)
-                                                ? histories
-                                                : Map.of()))
+                                .map(finding -> historiesByFinding.getOrDefault(
+                                        finding, FindingHistory.createWithoutStep(finding)))
+                                .map(FindingView::create)
                                 .toList()))
                 .toList();
     }
 
     /** Chooses the findings that get a history: the first of every requirement, then the second, and so on. */
-    private static Map<Requirement, Set<Finding>> selectFindings(List<RequirementResult> results, Plan plan) {
-        record Candidate(Requirement requirement, Finding finding, int rank) {}
-        return results.stream()
+    private static List<Finding> selectFindings(Verdict verdict) {
+        record Candidate(Finding finding, int rank) {}
+        return listResultsWithFindings(verdict).stream()
                 .flatMap(result -> result.findings().stream()
-                        .filter(finding -> finding.step() != null && finding.step() < plan.getStepCount())
-                        .map(finding -> new Candidate(
-                                result.id(), finding, result.findings().indexOf(finding))))
+                        .filter(finding -> finding.step() != null)
+                        .map(finding -> new Candidate(finding, result.findings().indexOf(finding))))
                 .sorted(Comparator.comparingInt(Candidate::rank))
                 .limit(MAX_HISTORIES)
-                .collect(Collectors.groupingBy(
-                        Candidate::requirement, Collectors.mapping(Candidate::finding, Collectors.toSet())));
+                .map(Candidate::finding)
+                .distinct()
+                .toList();
     }
 }

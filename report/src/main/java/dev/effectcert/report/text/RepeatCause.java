@@ -16,7 +16,7 @@ public enum RepeatCause {
             "Make the service persist claims, deliveries and completions before it replies."),
     START_NOT_IDEMPOTENT(
             "Submitting a workflow again reran it",
-            "Keep the id of every workflow, completed ones included, and ignore a start request for a known id."),
+            "Store the id of every workflow durably, completed ones included, and ignore a start request for a known id."),
     STARTUP_RECOVERY(
             "A restarted host recovered a step that was not its own to run",
             "At start-up, recover only unfinished steps whose lease has expired, and claim each one in the store first."),

@@ -52,7 +52,7 @@ public final class RepeatDiagnosis {
             return RepeatCause.NEW_DELIVERY_ID;
         }
         if (isBetweenStarts(event -> event.getEvent() instanceof WorkflowSubmitted)) {
-            return hasServiceCrashed() ? RepeatCause.STORE_LOST_DATA : RepeatCause.START_NOT_IDEMPOTENT;
+            return RepeatCause.START_NOT_IDEMPOTENT;
         }
         if (isBetweenStarts(event ->
                         event.getEvent() instanceof HostExited && event.hosts().contains(repeater))

@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
@@ -41,6 +42,7 @@ import java.util.stream.Collectors;
 /** Describes the records of one step in order. It numbers the step's executions, and judges nothing. */
 public final class StepDescriber {
     private final FaultDescriber faults;
+    private final ExperimentDescriber experiments = new ExperimentDescriber();
     private final Map<List<String>, Integer> effectNumbers = new HashMap<>();
     private final Set<List<String>> deliveredEffects = new HashSet<>();
     private final Set<Integer> racingDispatches = new HashSet<>();
@@ -112,6 +114,7 @@ public final class StepDescriber {
                                 + formatConstant(refused.refusal()));
             case WorkflowNamed named ->
                 new EventText(named.sender(), Kind.DETAIL, "named", "its links first carried the workflow's id");
+            case ExperimentEvent experiment -> experiments.describeEvent(experiment);
             case ClaimEvent claim -> describeClaim(claim);
             case FaultEvent fault -> faults.describeFault(fault);
             case HostEvent host -> FaultDescriber.describeHost(host);

@@ -66,6 +66,17 @@ public final class VerdictText {
         return shares.fail() > 0 ? Formats.formatShare(shares.fail()) : "not sampled";
     }
 
+    public static String describeExperiments(Coverage.Experiments experiments) {
+        return "%s of %s required experiments landed and %s had nothing to act on; %s more landed; %s discarded; %s"
+                .formatted(
+                        Formats.formatCount(experiments.requiredLanded()),
+                        Formats.formatCount(experiments.required()),
+                        Formats.formatCount(experiments.requiredInapplicable()),
+                        Formats.formatCount(experiments.optionalLanded()),
+                        Formats.formatQuantity(experiments.discardedAttempts(), "attempt"),
+                        Formats.formatQuantity(experiments.cells(), "cell"));
+    }
+
     public static String describeStalls(Verdict.LabStalls stalls) {
         return stalls.count() == 0
                 ? "None"

@@ -1,27 +1,35 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
+import dev.effectcert.verdict.experiment.JudgedCells;
+import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.result.FindingCollector;
 import dev.effectcert.verdict.result.ResultTable;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +49,7 @@ public final class CheckerSuite {
     private final List<Finding> quietViolations;
     private final MissingEffectClassifier missingEffects;
     private Verdict.@Nullable DetectionPower detectionPower;
+    private JudgedCells cells = JudgedCells.NONE;
 
     public CheckerSuite(RunHistory history, ResultTable results) {
         this.history = history;
@@ -74,6 +83,8 @@ public final class CheckerSuite {
         reader.readSteps(harnessSteps.cardinality(), Function.identity(), controls::addStep);
         results.finishRow(Requirement.EVIDENCE_COMPLETE, new EvidenceCompleteChecker(history, controls)::checkRun);
 
+        checkCells(source);
+
         RepeatClassifier repeats = new RepeatClassifier(history);
         DetectionPowerChecker power = new DetectionPowerChecker(history, repeats);
         detectionPower = power.getPower();
@@ -84,6 +95,32 @@ public final class CheckerSuite {
                 step -> new ClassifiedStep(step, repeats.classifyStep(step)),
                 step -> checkStep(step.records(), step.repeat(), checkers));
         checkers.forEach((requirement, checker) -> results.finishRow(requirement, checker::checkRun));
+    }
+
+    private void checkCells(EvidenceSource source) {
+        cells = ExperimentJudge.judgeCells(source);
+        Predicate<Finding> isValid = createQuietFilter();
+        cells.findings().stream()
+                .filter(row -> isValid.test(row.finding()))
+                .forEach(row -> results.runCheck(row.requirement(), findings -> findings.accept(row.finding())));
+    }
+
+    /** All deployments share the drain deadline. If one of them overran it, the quiet ones do not show a fault of the lab. */
+    private Predicate<Finding> createQuietFilter() {
+        List<RecordId> deadlines = history.log().listEvents(DrainDeadlinePassed.class).stream()
+                .map(Recorded::id)
+                .toList();
+        Predicate<Finding> citesDeadline = finding -> !Collections.disjoint(finding.records(), deadlines);
+        boolean isEngineLate =
+                streamQuietViolations().anyMatch(citesDeadline.and(finding -> finding.reason() == Reason.NEVER_QUIET));
+        return finding ->
+                !(isEngineLate && finding.reason() == Reason.QUIET_NOT_OBSERVED && citesDeadline.test(finding));
+    }
+
+    private Stream<Finding> streamQuietViolations() {
+        return Stream.concat(quietViolations.stream(), cells.findings().stream().map(JudgedCells.RowFinding::finding))
+                .filter(finding ->
+                        finding.reason() == Reason.NEVER_QUIET || finding.reason() == Reason.QUIET_NOT_OBSERVED);
     }
 
     private Map<Requirement, Checker> createCheckers() {
@@ -101,7 +138,12 @@ public final class CheckerSuite {
         checkers.put(Requirement.PAUSE_RECOVERY, new RecoveryChecker(Fault.Kind.PAUSE, minimumHits, faults));
         checkers.put(Requirement.PARTITION_RECOVERY, new RecoveryChecker(Fault.Kind.PARTITION, minimumHits, faults));
         checkers.put(Requirement.PARALLEL_BRANCHES, new ParallelBranchesChecker(history));
-        checkers.put(Requirement.BOUNDED_REDELIVERY, new BoundedRedeliveryChecker(history, effects, quietViolations));
+        checkers.put(
+                Requirement.BOUNDED_REDELIVERY,
+                new BoundedRedeliveryChecker(
+                        history,
+                        effects,
+                        quietViolations.stream().filter(createQuietFilter()).toList()));
         checkers.merge(Requirement.DELIVERY_WORKS, new GateChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.SINGLE_EFFECT, new StepTimeoutChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.STABLE_IDENTITY, new ExecutionIdChecker(history), CompositeChecker::new);
@@ -131,7 +173,8 @@ public final class CheckerSuite {
                 effects.getEffectCount(),
                 effects.getAttemptCount(),
                 races.countProven(),
-                maxProvenWidth);
+                maxProvenWidth,
+                cells.countLanded());
     }
 
     public Verdict.@Nullable DetectionPower getDetectionPower() {
@@ -150,16 +193,17 @@ public final class CheckerSuite {
                 repeats.getAvoidableRepeatCount(),
                 repeats.getExplainedRepeats(),
                 effects.computeLoadRate(),
-                countAbandonedSteps(),
-                quietViolations.isEmpty());
+                countAbandonedSteps(history) + cells.abandonedStepCount(),
+                streamQuietViolations().findAny().isEmpty(),
+                cells.coverage());
     }
 
-    private long countAbandonedSteps() {
+    static long countAbandonedSteps(RunHistory history) {
         return history.log().listEvents(WorkflowCompleted.class).stream()
                 .flatMap(completion -> completion.event().abandonedSteps().stream())
                 .distinct()
                 .filter(step -> step >= 0
-                        && step < plan.getStepCount()
+                        && step < history.plan().getStepCount()
                         && !history.steps().isDelivered(step))
                 .count();
     }

@@ -31,7 +31,12 @@ public final class FindingCollector {
         }
         findingCount++;
         List<Finding> retained = findingsByReason.computeIfAbsent(finding.reason(), _ -> new ArrayList<>());
-        if (retained.size() < MAX_FINDINGS_PER_REASON) {
+        // The cells' findings come first, and leave room for as many of the main deployment.
+        if (retained.size() < MAX_FINDINGS_PER_REASON
+                || (finding.cell() == null
+                        && retained.get(retained.size() - MAX_FINDINGS_PER_REASON)
+                                        .cell()
+                                != null)) {
             retained.add(finding);
         }
     }

@@ -27,9 +27,12 @@ public final class Summary {
             return prefix
                     + String.format(
                             Locale.ROOT,
-                            "%s in %,d effects and %,d proven races.",
+                            "%s in %,d effects%s and %,d proven races.",
                             describeRepeats(coverage),
                             counts.effects(),
+                            counts.experiments() == 0
+                                    ? ""
+                                    : String.format(Locale.ROOT, ", %,d experiments", counts.experiments()),
                             counts.provenRaces());
         }
         RequirementResult cause = Collections.min(results, Comparator.comparing(RequirementResult::reason));

@@ -1,0 +1,28 @@
+package dev.effectcert.cli.compare;
+
+import dev.effectcert.cli.offline.StoredRun;
+import dev.effectcert.cli.terminal.TerminalText;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "compare", description = "Prints what changed between two runs, by requirement and by experiment.")
+public final class CompareCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "BEFORE", description = "The output directory of the earlier run.")
+    Path beforeDirectory = Path.of("");
+
+    @Parameters(index = "1", paramLabel = "AFTER", description = "The output directory of the later run.")
+    Path afterDirectory = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+        StoredRun before = StoredRun.openDirectory(beforeDirectory);
+        StoredRun after = StoredRun.openDirectory(afterDirectory);
+        System.out.print(TerminalText.escapeControls(RunComparison.compareVerdicts(before.verdict(), after.verdict())
+                + RunComparison.compareExperiments(
+                        before.cells().experiments(), after.cells().experiments())));
+        return Math.max(before.evidence().reportDefects(), after.evidence().reportDefects());
+    }
+}

@@ -1,0 +1,61 @@
+package dev.effectcert.cli.offline;
+
+import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.report.RunOutput;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
+import dev.effectcert.verdict.experiment.ExperimentResult;
+import dev.effectcert.verdict.experiment.JudgedCells;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The output directory of a published run. Its signature is not checked.
+ *
+ * @param cells judged by today's rules
+ */
+public record StoredRun(Verdict verdict, DefectCollector evidence, JudgedCells cells) {
+    public static StoredRun openDirectory(Path outputDirectory) throws IOException {
+        DefectCollector evidence = new DefectCollector(RunOutput.openEvidence(outputDirectory));
+        return new StoredRun(RunOutput.readVerdict(outputDirectory), evidence, ExperimentJudge.judgeCells(evidence));
+    }
+
+    public Optional<Finding> findFinding(String id) {
+        return streamFindings()
+                .filter(finding -> id.equalsIgnoreCase(finding.id()))
+                .findFirst();
+    }
+
+    /** Throws {@link InvalidInputException} if {@code id} names no experiment. Look for a finding of that id first. */
+    public ExperimentResult getExperiment(String id) {
+        ExperimentResult result = cells.experiments().get(id);
+        if (result == null) {
+            List<String> examples = streamFindings()
+                    .flatMap(finding -> Stream.ofNullable(finding.id()))
+                    .distinct()
+                    .limit(3)
+                    .toList();
+            throw new InvalidInputException("FINDING: \"%s\" is the id of no finding and no experiment of run %s; %s"
+                    .formatted(
+                            id,
+                            verdict.runId(),
+                            examples.isEmpty()
+                                    ? "its verdict lists no finding with an id"
+                                    : "its findings include " + String.join(", ", examples)));
+        }
+        return result;
+    }
+
+    private Stream<Finding> streamFindings() {
+        return Stream.concat(
+                verdict.requirements().stream()
+                        .flatMap(row -> row.findings().stream())
+                        .sorted(Comparator.comparing(Finding::reason)),
+                verdict.coverage().explainedRepeats().stream());
+    }
+}

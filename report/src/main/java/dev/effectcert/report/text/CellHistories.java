@@ -1,0 +1,113 @@
+package dev.effectcert.report.text;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.FaultEvent;
+import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.WorkflowEvent;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.history.StepHistory;
+import dev.effectcert.verdict.text.Messages;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Selects the records of a cell's step. A cell runs one experiment at a time, so all of its faults are relevant. */
+public final class CellHistories {
+    private CellHistories() {}
+
+    static String describeStep(CellEvidence cell, int step) {
+        PlannedWorkflow workflow = cell.getPlan().getWorkflowOfStep(step);
+        return "Step %s of cell %s has index %s in workflow %s, which has %s."
+                .formatted(
+                        step,
+                        cell.getCell(),
+                        step - workflow.firstStep(),
+                        Messages.quoteId(cell.getWorkflowId(workflow.index())),
+                        Formats.formatQuantity(workflow.stepCount(), "step"));
+    }
+
+    static StepHistory selectHistory(CellEvidence cell, int step, List<RecordId> citedRecords) {
+        int workflow = cell.getPlan().getWorkflowOfStep(step).index();
+        Predicate<EvidenceRecord> isOwn = record -> record.getStep() == step
+                || citedRecords.contains(record.id())
+                || (record.event() instanceof WorkflowEvent event && event.workflow() == workflow);
+        LongSummaryStatistics sequences = cell.getRecords().stream()
+                .filter(isOwn)
+                .mapToLong(record -> record.id().sequence())
+                .summaryStatistics();
+        // An experiment starts, and may apply a fault, before it submits its workflow.
+        long firstSequence = cell.getRecords().reversed().stream()
+                .filter(record -> record.id().sequence() < sequences.getMin())
+                .filter(record ->
+                        record.event() instanceof ExperimentStarted || record.event() instanceof ExperimentEnded)
+                .findFirst()
+                .filter(record -> record.event() instanceof ExperimentStarted)
+                .map(record -> record.id().sequence())
+                .orElse(sequences.getMin());
+        return createHistory(
+                step,
+                cell.getRecords().stream()
+                        .filter(record -> record.id().sequence() >= firstSequence
+                                && record.id().sequence() <= sequences.getMax())
+                        .filter(isOwn.or(record -> isContext(record.event()))));
+    }
+
+    /** Describes the records of {@code attempt}, with those of every gated step. */
+    public static List<StepEvent> describeAttempt(CellEvidence cell, ExperimentAttempt attempt) {
+        Plan plan = cell.getPlan();
+        long startNs = attempt.records().getFirst().timeNs();
+        SortedMap<RecordId, StepEvent> events = new TreeMap<>();
+        attempt.records().stream()
+                .filter(record -> plan.isGated(record.getStep())
+                        || isContext(record.event())
+                        || record.event() instanceof WorkflowEvent)
+                .collect(Collectors.groupingBy(EvidenceRecord::getStep))
+                .forEach((step, records) -> {
+                    for (StepEvent event : StepDescriber.describeHistory(plan, createHistory(step, records.stream()))) {
+                        String description = (step < 0 ? "" : "step " + step + ": ") + event.description();
+                        events.put(
+                                event.getId(),
+                                new StepEvent(
+                                        event.entry(),
+                                        event.entry().timeNs() - startNs,
+                                        event.hosts(),
+                                        event.kind(),
+                                        event.label(),
+                                        description));
+                    }
+                });
+        return List.copyOf(events.values());
+    }
+
+    private static StepHistory createHistory(int step, Stream<EvidenceRecord> records) {
+        return new StepHistory(
+                step,
+                records.map(record -> new StepHistory.Entry(record, record.timeNs(), 0))
+                        .toList());
+    }
+
+    /** Every long poll is a delay, so a delay is shown only if it is cited. */
+    private static boolean isContext(Event event) {
+        return switch (event) {
+            case ServiceDelayed _, StatusDelayed _, RequestsProfiled _ -> false;
+            case FaultEvent _, HostEvent _, ExperimentEvent _, AgentStalled _ -> true;
+            default -> false;
+        };
+    }
+}

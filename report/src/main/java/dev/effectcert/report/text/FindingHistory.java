@@ -1,0 +1,87 @@
+package dev.effectcert.report.text;
+
+import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.history.StepHistories;
+import dev.effectcert.verdict.history.StepHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A finding with the described records of its step, in the main deployment or in a cell.
+ *
+ * @param plannedStep one sentence on the step; empty, like {@code events}, unless the finding is about an engine's step
+ * @param story the events in one sentence, or empty
+ */
+public record FindingHistory(
+        Finding finding,
+        String plannedStep,
+        List<StepEvent> events,
+        String story,
+        @Nullable RepeatCause cause) {
+    public static FindingHistory createWithoutStep(Finding finding) {
+        return new FindingHistory(finding, "", List.of(), "", null);
+    }
+
+    public static FindingHistory loadHistory(EvidenceSource run, List<CellEvidence> cells, Finding finding) {
+        return loadHistories(run, cells, List.of(finding)).getFirst();
+    }
+
+    /** Returns one history for each of {@code findings}, and reads {@code run} at most once. */
+    public static List<FindingHistory> loadHistories(
+            EvidenceSource run, List<CellEvidence> cells, List<Finding> findings) {
+        Plan plan = run.getPlan();
+        List<Integer> mainSteps = findings.stream()
+                .filter(finding -> finding.cell() == null)
+                .flatMap(finding -> Stream.ofNullable(finding.step()))
+                .filter(step -> step < plan.getStepCount())
+                .toList();
+        Map<Integer, StepHistory> mainHistories =
+                mainSteps.isEmpty() ? Map.of() : StepHistories.loadHistories(run, plan, mainSteps);
+        List<FindingHistory> histories = new ArrayList<>();
+        for (Finding finding : findings) {
+            Integer step = finding.step();
+            CellEvidence cell = cells.stream()
+                    .filter(candidate -> Objects.equals(finding.cell(), candidate.getCell()))
+                    .findFirst()
+                    .orElse(null);
+            StepHistory mainHistory = step == null || finding.cell() != null ? null : mainHistories.get(step);
+            if (step != null && cell != null) {
+                histories.add(describeHistory(
+                        finding,
+                        cell.getPlan(),
+                        CellHistories.describeStep(cell, step),
+                        CellHistories.selectHistory(cell, step, finding.records())));
+            } else if (mainHistory != null) {
+                histories.add(describeHistory(
+                        finding, plan, StepDescriber.describePlan(plan, mainHistory.step()), mainHistory));
+            } else {
+                histories.add(createWithoutStep(finding));
+            }
+        }
+        return histories;
+    }
+
+    private static FindingHistory describeHistory(Finding finding, Plan plan, String plannedStep, StepHistory history) {
+        List<StepEvent> events = StepDescriber.describeHistory(plan, history);
+        return new FindingHistory(
+                finding,
+                plannedStep,
+                events,
+                StepNarrator.narrateHistory(plan, events),
+                RepeatDiagnosis.findCause(finding.reason(), plan, events).orElse(null));
+    }
+
+    /** Returns whole lines for a terminal. */
+    public String formatSummary() {
+        return "%s (%s): %s\n".formatted(finding.id(), finding.reason().getCode(), finding.message())
+                + (story.isEmpty() ? "" : story + "\n")
+                + (cause == null ? "" : "Likely cause: %s. %s\n".formatted(cause.getTitle(), cause.getAdvice()));
+    }
+}

@@ -1,0 +1,165 @@
+package dev.effectcert.verdict.experiment;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.CellEvent.CellStopped;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
+import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.text.Messages;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+
+/** Checks that every workflow was traced and that every required experiment landed. */
+final class CoverageChecker {
+    private final RunDescription run;
+    private final List<CellEvidence> cells;
+
+    CoverageChecker(RunDescription run, List<CellEvidence> cells) {
+        this.run = run;
+        this.cells = cells;
+    }
+
+    /** Maps each planned experiment to whether a pass needs it. */
+    Map<Experiment, Boolean> getPlannedExperiments() {
+        Map<Experiment, Boolean> planned = new HashMap<>();
+        for (Recorded<ExperimentsPlanned> record : listEvents(ExperimentsPlanned.class)) {
+            record.event()
+                    .experiments()
+                    .forEach(experiment ->
+                            planned.merge(experiment, record.event().required(), Boolean::logicalOr));
+        }
+        return planned;
+    }
+
+    void checkCoverage(Collection<ExperimentResult> results, Consumer<Finding> findings) {
+        Optional<Recorded<CellStopped>> stop =
+                listEvents(CellStopped.class).stream().findFirst();
+        List<Finding> missingTraces = new ArrayList<>();
+        checkTraces(stop, missingTraces::add);
+        missingTraces.forEach(findings);
+        if (missingTraces.isEmpty() && results.stream().noneMatch(ExperimentResult::isRequired)) {
+            findings.accept(describeOmission("No experiment was planned.", stop));
+        }
+        for (ExperimentResult result : results) {
+            if (result.isRequired() && !result.isCovered()) {
+                findings.accept(describeMiss(result, stop).withExperiment(result.id()));
+            }
+        }
+    }
+
+    private void checkTraces(Optional<Recorded<CellStopped>> stop, Consumer<Finding> findings) {
+        List<Recorded<TracesPlanned>> plans = listEvents(TracesPlanned.class);
+        List<Recorded<WorkflowTraced>> traces = listEvents(WorkflowTraced.class);
+        List<Recorded<TraceFailed>> failures = listEvents(TraceFailed.class);
+        Set<Integer> planningAgents = plans.stream().map(Recorded::getAgent).collect(Collectors.toSet());
+        for (int agent = 0; agent < run.agentCount(); agent++) {
+            if (!planningAgents.contains(agent)) {
+                findings.accept(describeOmission("Agent %s planned no trace.".formatted(agent), stop));
+            }
+        }
+        for (Recorded<TracesPlanned> plan : plans) {
+            for (Experiment base : plan.event().bases()) {
+                if (base.injections().isEmpty()
+                        && traces.stream()
+                                .noneMatch(trace -> trace.getAgent() == plan.getAgent()
+                                        && trace.event().trace().base().equals(base))) {
+                    String message = "Agent %s has no trace of %s"
+                            .formatted(plan.getAgent(), base.workflow().describeShape());
+                    findings.accept(failures.stream()
+                            .filter(failure -> failure.event().base().equals(base))
+                            .findFirst()
+                            .map(failure -> Finding.createForRun(
+                                    Reason.EXPERIMENT_NOT_LANDED,
+                                    message + ": "
+                                            + Messages.abbreviateText(
+                                                    failure.event().cause()),
+                                    failure.id()))
+                            .orElseGet(() -> describeOmission(message + ".", stop)));
+                }
+            }
+        }
+    }
+
+    private static Finding describeMiss(ExperimentResult result, Optional<Recorded<CellStopped>> stop) {
+        String description = Messages.abbreviateText(result.experiment().describeExperiment());
+        List<ExperimentAttempt> attempts = result.attempts().stream()
+                .map(ExperimentResult.CellAttempt::attempt)
+                .toList();
+        if (attempts.isEmpty()) {
+            return describeOmission("Experiment %s did not run. %s".formatted(result.id(), description), stop);
+        }
+        Optional<ExperimentAttempt> undisturbed = attempts.stream()
+                .filter(attempt -> attempt.status() != ExperimentAttempt.Status.LAB_NOISE)
+                .findFirst();
+        return new Finding(
+                undisturbed.isPresent() ? Reason.EXPERIMENT_NOT_LANDED : Reason.EXPERIMENT_DISTURBED,
+                null,
+                "Experiment %s landed in none of its %s attempts; in one, %s. %s"
+                        .formatted(
+                                result.id(),
+                                attempts.size(),
+                                undisturbed.orElse(attempts.getFirst()).cause(),
+                                description),
+                attempts.stream()
+                        .map(attempt -> attempt.records().getFirst().id())
+                        .toList());
+    }
+
+    /** An omission is the harness's, unless the engine failed in a cell. */
+    private static Finding describeOmission(String message, Optional<Recorded<CellStopped>> stop) {
+        return stop.map(record -> Finding.createForRun(
+                        Reason.EXPERIMENT_NOT_LANDED,
+                        message + " A cell was stopped: "
+                                + Messages.abbreviateText(record.event().cause()),
+                        record.id()))
+                .orElseGet(() -> Finding.createForRun(Reason.PLAN_INCOMPLETE, message));
+    }
+
+    Coverage.Experiments countExperiments(Collection<ExperimentResult> results) {
+        ToIntFunction<Predicate<ExperimentResult>> counter =
+                condition -> (int) results.stream().filter(condition).count();
+        List<Trace> traces = listEvents(WorkflowTraced.class).stream()
+                .map(record -> record.event().trace())
+                .filter(trace -> trace.base().injections().isEmpty())
+                .toList();
+        return new Coverage.Experiments(
+                cells.size(),
+                counter.applyAsInt(ExperimentResult::isRequired),
+                counter.applyAsInt(result -> result.isRequired() && result.hasLanded()),
+                counter.applyAsInt(result -> result.isRequired() && result.isCovered() && !result.hasLanded()),
+                counter.applyAsInt(result -> !result.isRequired() && result.hasLanded()),
+                (int) results.stream()
+                        .flatMap(result -> result.attempts().stream())
+                        .filter(entry -> entry.attempt().needsRetry())
+                        .count(),
+                traces.stream().anyMatch(trace -> !trace.workflowVisible()),
+                traces.stream().anyMatch(Trace::dispatchDiffers));
+    }
+
+    private <E extends Event> List<Recorded<E>> listEvents(Class<E> type) {
+        return cells.stream()
+                .flatMap(cell -> cell.getRecords().stream())
+                .filter(record -> type.isInstance(record.event()))
+                .map(record -> new Recorded<>(record.id(), record.timeNs(), type.cast(record.event())))
+                .toList();
+    }
+}

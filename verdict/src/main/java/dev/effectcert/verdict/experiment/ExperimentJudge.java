@@ -1,0 +1,78 @@
+package dev.effectcert.verdict.experiment;
+
+import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Requirement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Judges the cells of a run, in parallel, and derives which experiments landed. A pure function of the evidence. */
+public final class ExperimentJudge {
+    private ExperimentJudge() {}
+
+    public static JudgedCells judgeCells(EvidenceSource source) {
+        RunDescription run = source.getRun();
+        if (run.profile().findExperiments().isEmpty()) {
+            return JudgedCells.NONE;
+        }
+        List<CellEvidence> cells = CellEvidence.readCells(source);
+        List<JudgedCell> judged = cells.parallelStream().map(JudgedCell::new).toList();
+        List<JudgedCells.RowFinding> findings = judged.stream()
+                .flatMap(cell -> cell.getFindings().stream())
+                .sorted(Comparator.comparingInt(JudgedCell.RankedFinding::complexity))
+                .map(ranked -> new JudgedCells.RowFinding(ranked.requirement(), ranked.finding()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        CoverageChecker coverage = new CoverageChecker(run, cells);
+        SortedMap<String, ExperimentResult> results =
+                collectResults(coverage.getPlannedExperiments(), judged, findings);
+        coverage.checkCoverage(
+                results.values(),
+                finding -> findings.add(new JudgedCells.RowFinding(Requirement.SINGLE_EFFECT, finding)));
+        return new JudgedCells(
+                cells,
+                results,
+                findings,
+                judged.stream().mapToLong(JudgedCell::getAbandonedStepCount).sum(),
+                coverage.countExperiments(results.values()));
+    }
+
+    private static SortedMap<String, ExperimentResult> collectResults(
+            Map<Experiment, Boolean> planned, List<JudgedCell> cells, List<JudgedCells.RowFinding> findings) {
+        Map<Experiment, List<ExperimentResult.CellAttempt>> attempts = new HashMap<>();
+        planned.keySet().forEach(experiment -> attempts.put(experiment, new ArrayList<>()));
+        for (JudgedCell cell : cells) {
+            for (ExperimentAttempt attempt : cell.getAttempts()) {
+                attempts.computeIfAbsent(attempt.experiment(), _ -> new ArrayList<>())
+                        .add(new ExperimentResult.CellAttempt(cell.getCell(), attempt));
+            }
+        }
+        Map<String, List<Finding>> findingsById = findings.stream()
+                .map(JudgedCells.RowFinding::finding)
+                .sorted(Comparator.comparing(Finding::reason))
+                .collect(Collectors.groupingBy(finding -> Objects.requireNonNullElse(finding.experiment(), "")));
+        SortedMap<String, ExperimentResult> results = new TreeMap<>();
+        attempts.forEach((experiment, ownAttempts) -> {
+            String id = experiment.computeId();
+            results.put(
+                    id,
+                    new ExperimentResult(
+                            id,
+                            experiment,
+                            planned.getOrDefault(experiment, false),
+                            ownAttempts,
+                            findingsById.getOrDefault(id, List.of())));
+        });
+        return results;
+    }
+}

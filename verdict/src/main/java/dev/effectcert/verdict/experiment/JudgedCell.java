@@ -1,0 +1,101 @@
+package dev.effectcert.verdict.experiment;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.checker.CellChecker;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/** The attempts and the findings of one cell. Immutable once constructed. */
+final class JudgedCell {
+    /**
+     * A finding that names its cell and its experiment.
+     *
+     * @param complexity the number of faults that may have contributed to it
+     */
+    record RankedFinding(Requirement requirement, Finding finding, int complexity) {}
+
+    private final CellEvidence cell;
+    private final NavigableMap<RecordId, ExperimentAttempt> attemptsByStart = new TreeMap<>();
+    private final Map<Integer, RecordId> declarationsByWorkflow = new HashMap<>();
+    private final List<RankedFinding> findings = new ArrayList<>();
+    private final long abandonedStepCount;
+
+    JudgedCell(CellEvidence cell) {
+        this.cell = cell;
+        ExperimentAttempt.listAttempts(cell.getRecords(), cell.getPlan().getStallThreshold())
+                .forEach(attempt ->
+                        attemptsByStart.put(attempt.records().getFirst().id(), attempt));
+        for (EvidenceRecord record : cell.getRecords()) {
+            if (record.event() instanceof WorkflowDeclared declared) {
+                declarationsByWorkflow.put(declared.workflow().index(), record.id());
+            }
+        }
+        CellChecker checker = new CellChecker(cell);
+        abandonedStepCount = checker.countAbandonedSteps();
+        checker.runCheckers(this::addFinding);
+    }
+
+    CellEvidence getCell() {
+        return cell;
+    }
+
+    Collection<ExperimentAttempt> getAttempts() {
+        return attemptsByStart.values();
+    }
+
+    List<RankedFinding> getFindings() {
+        return findings;
+    }
+
+    long getAbandonedStepCount() {
+        return abandonedStepCount;
+    }
+
+    /**
+     * A finding belongs to the experiment that declared its workflow. If there is none, as for the fault-free workflow
+     * between two experiments, it belongs to the last one that had started by its latest record.
+     */
+    private void addFinding(Requirement requirement, Finding finding) {
+        Integer step = finding.step();
+        if (step == null) {
+            findings.add(new RankedFinding(requirement, finding.withCell(cell.getCell(), null), 0));
+            return;
+        }
+        RecordId declaration = Objects.requireNonNull(declarationsByWorkflow.get(
+                cell.getPlan().getWorkflowOfStep(step).index()));
+        RecordId latest =
+                finding.records().stream().reduce(declaration, BinaryOperator.maxBy(Comparator.naturalOrder()));
+        Optional<ExperimentAttempt> declarer = findLastStarted(declaration)
+                .filter(attempt -> attempt.records().getLast().id().compareTo(declaration) >= 0);
+        int faultCount = Stream.concat(declarer.stream(), attemptsByStart.subMap(declaration, latest).values().stream())
+                .mapToInt(attempt -> attempt.experiment().injections().size())
+                .sum();
+        String experiment = declarer.or(() -> findLastStarted(latest))
+                .map(attempt -> attempt.experiment().computeId())
+                .orElse(null);
+        findings.add(new RankedFinding(
+                requirement,
+                finding.withCell(cell.getCell(), experiment),
+                experiment == null ? Integer.MAX_VALUE : faultCount));
+    }
+
+    private Optional<ExperimentAttempt> findLastStarted(RecordId record) {
+        return Optional.ofNullable(attemptsByStart.floorEntry(record)).map(Map.Entry::getValue);
+    }
+}

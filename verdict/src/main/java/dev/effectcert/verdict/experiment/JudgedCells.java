@@ -1,0 +1,39 @@
+package dev.effectcert.verdict.experiment;
+
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Requirement;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cells of a run show, before the verdict discards what incomplete evidence voids.
+ *
+ * @param experiments those that were planned or started, by id
+ * @param findings the clearest first
+ * @param coverage null if the run has no experiments
+ */
+public record JudgedCells(
+        List<CellEvidence> cells,
+        SortedMap<String, ExperimentResult> experiments,
+        List<RowFinding> findings,
+        long abandonedStepCount,
+        Coverage.@Nullable Experiments coverage) {
+    public static final JudgedCells NONE = new JudgedCells(List.of(), Collections.emptySortedMap(), List.of(), 0, null);
+
+    public record RowFinding(Requirement requirement, Finding finding) {}
+
+    public Optional<ExperimentResult> findExperiment(Finding finding) {
+        return Optional.ofNullable(finding.experiment() == null ? null : experiments.get(finding.experiment()));
+    }
+
+    public int countLanded() {
+        return (int) experiments.values().stream()
+                .filter(ExperimentResult::hasLanded)
+                .count();
+    }
+}

@@ -1,0 +1,214 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.effectcert.evidence.event.CellEvent.CellStopped;
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
+import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
+import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
+import dev.effectcert.verdict.experiment.ExperimentShrinker;
+import dev.effectcert.verdict.experiment.JudgedCells;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ExperimentJudgeTest {
+    private static final Experiment SINGLE = CellScript.createExperiment(ActionKind.SUBMIT_AGAIN);
+    private static final long STALL_NS = 900_000_000;
+
+    private final History history = CellScript.createHistory(Guarantee.EXACTLY_ONCE);
+    private final CellScript cell = new CellScript(history, 0).requireExperiments(SINGLE);
+    private final CellScript otherCell = new CellScript(history, 1);
+
+    @Test
+    void shouldPassAndCountEachLandedExperimentOnce() {
+        startSingle().endExperiment();
+        startSingle().endExperiment();
+
+        Verdict verdict = history.judgeRun();
+
+        assertThat(history.judgeReasons()).isEmpty();
+        assertThat(verdict.counts().experiments()).isOne();
+        assertThat(verdict.coverage().experiments())
+                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, false, false));
+        assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
+    }
+
+    @Test
+    void shouldFailForRepeatInDiscardedAttemptAndNameItsExperiment() {
+        startSingle()
+                .sendEffect(B, "second")
+                .addAgentEvents(new AgentStalled(STALL_NS))
+                .endExperiment();
+        startSingle().endExperiment();
+
+        assertThat(history.judgeRun().getResult(Requirement.SINGLE_EFFECT).findings())
+                .extracting(Finding::id, Finding::reason, Finding::cell, Finding::experiment, Finding::step)
+                .containsExactly(tuple("F1", Reason.REPEATED_EFFECT, 0, SINGLE.computeId(), 0));
+    }
+
+    @Test
+    void shouldBlameTheLabUntilAnUndisturbedAttemptLands() {
+        // The stall is recorded by two event loops, after the experiment has ended.
+        startSingle().endExperiment().addAgentEvents(new AgentStalled(STALL_NS), new AgentStalled(STALL_NS));
+
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_DISTURBED);
+        assertThat(history.judgeRun().counts().experiments()).isZero();
+        assertThat(history.judgeRun().labStalls()).isEqualTo(new Verdict.LabStalls(1, 900, 900));
+
+        startSingle().endExperiment();
+
+        assertThat(history.judgeReasons()).isEmpty();
+        assertThat(history.judgeRun().coverage().experiments().discardedAttempts())
+                .isOne();
+    }
+
+    @Test
+    void shouldDiscardForHostStallOnlyBeforeTheFault() {
+        cell.startExperiment(SINGLE)
+                .addEvents(new HostStalled(B, STALL_NS))
+                .submitAgain(0)
+                .sendEffect(A, "first")
+                .endExperiment();
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_NOT_LANDED);
+
+        startSingle().advanceTime(1000).addEvents(new HostStalled(B, STALL_NS)).endExperiment();
+        assertThat(history.judgeReasons()).isEmpty();
+    }
+
+    @Test
+    void shouldNotCountAttemptWithoutPointOrWithoutRecordOfItsAction() {
+        assertReason(Requirement.SINGLE_EFFECT, Reason.PLAN_INCOMPLETE);
+
+        cell.startExperiment(SINGLE).sendEffect(A, "first").endExperiment();
+        cell.startExperiment(SINGLE).applyAction(0).sendEffect(A, "first").endExperiment();
+
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_NOT_LANDED);
+    }
+
+    @Test
+    void shouldNeedOneRecordForEachActionOfPair() {
+        startSingle().endExperiment();
+        cell.startExperiment(CellScript.createExperiment(ActionKind.SUBMIT_AGAIN, ActionKind.SUBMIT_AGAIN))
+                .applyAction(0)
+                .submitAgain(1)
+                .sendEffect(A, "first")
+                .endExperiment();
+
+        assertThat(history.judgeReasons()).isEmpty();
+        assertThat(history.judgeRun().counts().experiments()).isOne();
+    }
+
+    @Test
+    void shouldWaiveButNotCountInapplicableExperiment() {
+        startSingle().endExperiment();
+        Experiment reset = CellScript.createExperiment(ActionKind.RESET_CONNECTIONS);
+        cell.requireExperiments(reset)
+                .startExperiment(reset)
+                .applyAction(0, new ActionInapplicable(0, "no connection"))
+                .sendEffect(A, "first")
+                .endExperiment();
+
+        assertThat(history.judgeReasons()).isEmpty();
+        assertThat(history.judgeRun().counts().experiments()).isOne();
+    }
+
+    @Test
+    void shouldNotPassWithoutTrace() {
+        startSingle().endExperiment();
+        var base = new Experiment(WorkflowShape.TWO_STEPS, Precondition.SETTLED_STEP, List.of());
+        otherCell.addEvents(new TracesPlanned(List.of(base)));
+        assertReason(Requirement.SINGLE_EFFECT, Reason.PLAN_INCOMPLETE);
+
+        otherCell.addEvents(new TraceFailed(base, "no gate entry"));
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_NOT_LANDED);
+    }
+
+    @Test
+    void shouldNotPassWithoutTheCellsOfAnAgent() {
+        startSingle().endExperiment();
+        history.removeEvents(InCell.class, envelope -> envelope.cell() == 1);
+
+        assertReason(Requirement.SINGLE_EFFECT, Reason.PLAN_INCOMPLETE);
+    }
+
+    @Test
+    void shouldTakeRefusedAttemptForNoEffect() {
+        startSingle().endExperiment();
+        Experiment refusal = CellScript.createExperiment(ActionKind.ANSWER_UNAVAILABLE);
+        cell.startExperiment(refusal)
+                .applyAction(0, new AttemptRefused(1, A, "step1", "D", "E", Refusal.UNAVAILABLE))
+                .endExperiment();
+        assertReason(Requirement.NO_LOST_EFFECT, Reason.LOST_EFFECT);
+
+        cell.sendEffect(A, "second");
+        assertThat(history.judgeReasons()).isEmpty();
+    }
+
+    @Test
+    void shouldNeedQuietWindowInEveryCell() {
+        startSingle().endExperiment();
+        otherCell
+                .advanceTime(History.SEAL_MS - 1000)
+                .submitWorkflow()
+                .sendEffect(A, "first")
+                .completeWorkflow();
+
+        assertReason(Requirement.BOUNDED_REDELIVERY, Reason.QUIET_NOT_OBSERVED);
+    }
+
+    @Test
+    void shouldDenyPassForStoppedCellOnlyIfItHadWork() {
+        startSingle().endExperiment();
+        otherCell.addEvents(new CellStopped("a port was in use"));
+        assertThat(history.judgeReasons()).isEmpty();
+
+        cell.addEvents(new CellStopped("host 0 did not restart"));
+        assertReason(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET);
+    }
+
+    @Test
+    void shouldShrinkPairOnlyToOneOfItsOwnFaults() {
+        Experiment pair = CellScript.createExperiment(ActionKind.DROP_MESSAGE, ActionKind.SUBMIT_AGAIN);
+        Experiment unrelatedPair = CellScript.createExperiment(ActionKind.DROP_MESSAGE, ActionKind.HOLD_STEP);
+        for (Experiment experiment : List.of(pair, unrelatedPair, SINGLE)) {
+            cell.startExperiment(experiment)
+                    .sendEffect(A, "first")
+                    .sendEffect(B, "second")
+                    .endExperiment();
+        }
+        JudgedCells cells = ExperimentJudge.judgeCells(history.toEvidence());
+        Finding fromLoad = Finding.createForRun(Reason.REPEATED_EFFECT, "");
+
+        assertThat(cells.findings().getFirst().finding().experiment()).isEqualTo(SINGLE.computeId());
+        assertThat(ExperimentShrinker.findSmallest(fromLoad.withExperiment(pair.computeId()), cells))
+                .contains(SINGLE);
+        assertThat(ExperimentShrinker.findSmallest(fromLoad.withExperiment(unrelatedPair.computeId()), cells))
+                .contains(unrelatedPair);
+        assertThat(ExperimentShrinker.findSmallest(fromLoad, cells)).contains(SINGLE);
+        assertThat(ExperimentShrinker.findSmallest(Finding.createForRun(Reason.LOST_EFFECT, ""), cells))
+                .isEmpty();
+    }
+
+    private CellScript startSingle() {
+        return cell.startExperiment(SINGLE).submitAgain(0).sendEffect(A, "first");
+    }
+
+    private void assertReason(Requirement requirement, Reason expected) {
+        assertThat(history.judgeReasons()).isEqualTo(Map.of(requirement, expected));
+    }
+}
