@@ -36,19 +36,30 @@ record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
     }
 
     private Stream<Experiment> sampleLaterFaults(Experiment single, List<Injection> injections) {
-        int firstStep = single.injections().getFirst().point().step();
+        Injection first = single.injections().getFirst();
+        int firstStep = first.point().step();
+        // Every recovery ends in an attempt, so that point needs no trace.
+        Stream<Injection> recoveryFaults = injections.stream()
+                .filter(second -> first.action() == ActionKind.CRASH_HOST
+                        && second.point().equals(Point.atStep(Point.Kind.ATTEMPT, firstStep))
+                        && displacesSuccessor(second));
         List<Injection> laterInjections = injections.stream()
                 .filter(second ->
                         second.point().step() > firstStep || second.point().equals(Point.COMPLETION))
                 .toList();
-        return shuffleInjections(single, laterInjections)
-                .limit(pairsPerFault)
+        return Stream.concat(
+                        recoveryFaults,
+                        shuffleInjections(single, laterInjections).limit(pairsPerFault))
                 .map(second -> appendInjection(single, second));
     }
 
     /** These put two recoveries of one step side by side or in a row, so they run under every seed. */
     private static boolean displacesSuccessor(Injection injection) {
-        ActionKind action = injection.point().kind().isMessage() ? ActionKind.DELAY_MESSAGE : ActionKind.CRASH_HOST;
+        ActionKind action = switch (injection.point().kind()) {
+            case REQUEST, REPLY, PUSH -> ActionKind.DELAY_MESSAGE;
+            case ATTEMPT -> ActionKind.ANSWER_UNAVAILABLE;
+            default -> ActionKind.CRASH_HOST;
+        };
         return injection.action() == action
                 && injection.release() != Release.NEXT_STEP_AT_GATE
                 && injection.release() != Release.COMPLETION;

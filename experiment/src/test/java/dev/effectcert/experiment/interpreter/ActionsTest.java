@@ -1,0 +1,169 @@
+package dev.effectcert.experiment.interpreter;
+
+import static dev.effectcert.experiment.interpreter.InterpreterTest.CLAIM;
+import static dev.effectcert.experiment.interpreter.InterpreterTest.EFFECT;
+import static dev.effectcert.experiment.interpreter.InterpreterTest.GATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.interpreter.FakeCell.Response;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ActionsTest {
+    private static final Point ATTEMPT = Point.atStep(Point.Kind.ATTEMPT, 0);
+
+    @ParameterizedTest
+    @CsvSource({
+        "CRASH_HOST, crash 1",
+        "STOP_HOST, stop 1",
+        "PAUSE_HOST, pause 1",
+        "PARTITION_HOST, partition 1",
+        "RESTART_OTHER_HOST, crash 2",
+        "CRASH_SERVICES, crash services",
+        "WITHHOLD_ACK, withhold 1"
+    })
+    void shouldKeepProcessFaultUntilItsRelease(ActionKind action, String expectedCall) {
+        FakeCell cell = new FakeCell(new Injection(EFFECT, action, Release.PAST_TIMEOUTS));
+        cell.storeEffect(1, 0);
+
+        cell.advanceClock(3490);
+        assertThat(cell.calls).contains(expectedCall).doesNotContain("heal " + expectedCall);
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("heal " + expectedCall);
+    }
+
+    @Test
+    void shouldRecordResetOfDroppedMessage() {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DROP_MESSAGE, Release.AT_ONCE));
+
+        assertThat(cell.sendRequest(2, "claim workflow-0")).isEqualTo(Decision.RESET);
+        assertThat(cell.sendRequest(2, "claim workflow-0")).isEqualTo(Decision.PASS);
+        assertThat(cell.listEvents(ConnectionsReset.class))
+                .containsExactly(new ConnectionsReset(new Sender(2, 1), 1, 0));
+    }
+
+    @Test
+    void shouldFindResetInapplicableWithoutConnections() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.RESET_CONNECTIONS, Release.AT_ONCE));
+        cell.connectionCount = 0;
+        cell.enterGate(0, 0);
+        cell.advanceClock(10);
+
+        assertThat(cell.listEvents(ActionInapplicable.class)).hasSize(1);
+        assertThat(cell.listEvents(ConnectionsReset.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ANSWER_UNAVAILABLE, UNAVAILABLE",
+        "ANSWER_TOO_MANY_REQUESTS, TOO_MANY_REQUESTS",
+        "CLOSE_RECEIVER_CONNECTION, CONNECTION_CLOSED"
+    })
+    void shouldRefuseOneAttempt(ActionKind action, Refusal expectedRefusal) {
+        FakeCell cell = new FakeCell(new Injection(ATTEMPT, action, Release.AT_ONCE));
+
+        assertThat(cell.sendAttempt(0, 0)).contains(expectedRefusal);
+        assertThat(cell.sendAttempt(0, 0)).isEmpty();
+    }
+
+    @Test
+    void shouldRefuseRetriesButNotSuccessor() {
+        FakeCell cell = new FakeCell(new Injection(ATTEMPT, ActionKind.EXHAUST_RETRIES, Release.AT_ONCE));
+        for (int retry = 0; retry < 3; retry++) {
+            assertThat(cell.sendAttempt(0, 0)).contains(Refusal.UNAVAILABLE);
+            cell.advanceClock(2000);
+        }
+
+        assertThat(cell.sendAttempt(1, 0)).isEmpty();
+        cell.advanceClock(0);
+        assertThat(cell.listEvents(ActionReleased.class)).containsExactly(new ActionReleased(0, false));
+    }
+
+    @Test
+    void shouldWithholdAcksUntilSenderIsSilentForRedeliveryHorizon() {
+        FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.WITHHOLD_ALL_ACKS, Release.AT_ONCE));
+        Response firstAck = cell.storeEffect(0, 0);
+        cell.advanceClock(1000);
+        Response secondAck = cell.storeEffect(0, 0);
+
+        cell.advanceClock(2990);
+        assertThat(List.of(firstAck.state, secondAck.state)).containsOnly("held");
+        cell.advanceClock(10);
+        assertThat(List.of(firstAck.state, secondAck.state)).containsOnly("closed");
+    }
+
+    @Test
+    void shouldDispatchOnceToStartAndThenToEveryHost() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE));
+        cell.enterGate(0, 0);
+
+        assertThat(cell.calls)
+                .containsExactly(
+                        "submit 0 to 0", "dispatch 0 to 0", "dispatch 0 to 0", "dispatch 0 to 1", "dispatch 0 to 2");
+    }
+
+    @Test
+    void shouldLetEveryHostReadBeforeAnyHostWrites() {
+        FakeCell cell = new FakeCell(
+                new Injection(GATE, ActionKind.CRASH_HOST, Release.COMPLETION),
+                new Injection(Point.PREVIOUS_FAULT, ActionKind.RACE_POLLS, Release.PAST_TIMEOUTS));
+        cell.enterGate(0, 0);
+        cell.advanceClock(10);
+        cell.sendRequest(1, "poll");
+        cell.sendRequest(2, "poll");
+        cell.advanceClock(3490);
+        assertThat(cell.releasedRounds).isEmpty();
+
+        cell.advanceClock(10);
+        cell.sendRequest(1, "take workflow-0");
+        cell.sendRequest(2, "poll");
+        cell.advanceClock(10);
+        cell.sendRequest(2, "take workflow-0");
+        cell.advanceClock(1000);
+
+        assertThat(cell.releasedRounds)
+                .containsExactly(
+                        List.of("poll of 1", "poll of 2"), List.of("poll of 2"), List.of("take of 1", "take of 2"));
+        assertThat(cell.sendRequest(1, "poll")).isEqualTo(Decision.PASS);
+    }
+
+    @Test
+    void shouldFindPollRaceInapplicableIfNoHostPolls() {
+        FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.RACE_POLLS, Release.AT_ONCE));
+        cell.advanceClock(2250);
+
+        assertThat(cell.listEvents(ActionInapplicable.class)).hasSize(1);
+        assertThat(cell.calls).containsExactly("submit 0 to 0");
+    }
+
+    @Test
+    void shouldSubmitOnlyOnceEveryWorkerIsOccupied() {
+        FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.OCCUPY_WORKERS, Release.PAST_TIMEOUTS));
+        List<Response> gates = new ArrayList<>();
+        for (int worker = 1; worker <= 20; worker++) {
+            gates.add(cell.enterGate(worker % 3, cell.workflows.get(worker).firstStep()));
+            cell.advanceClock(10);
+        }
+        assertThat(cell.calls).doesNotContain("submit 0 to 0");
+
+        cell.advanceClock(3600);
+        assertThat(cell.calls).contains("submit 0 to 0");
+        assertThat(gates).allMatch(gate -> gate.state.equals("held"));
+
+        cell.advanceClock(3500);
+        assertThat(gates).allMatch(gate -> gate.state.equals("sent"));
+    }
+}

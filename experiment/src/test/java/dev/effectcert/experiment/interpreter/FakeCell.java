@@ -1,0 +1,320 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.evidence.FakeRecorder;
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.cell.CellFault;
+import dev.effectcert.experiment.cell.CellListener;
+import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.experiment.cell.WorkflowSpec;
+import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.trace.IdleTraffic;
+import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.HostSpec;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.proxy.message.Interception;
+import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.MessageInterceptor;
+import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import dev.effectcert.proxy.message.Protocol;
+import dev.effectcert.proxy.message.ReleasedMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** A cell without processes, whose test plays the engine and moves the clock. It runs one experiment. */
+final class FakeCell implements Cell, Interception {
+    /** With these timings a brief hold is 125 ms, a reaction 500 ms, a heartbeat 2,250 ms and an expiry 3,500 ms. */
+    private static final Plan PLAN = Plan.create(
+            1,
+            Profiles.load(Profiles.QUICK),
+            new Manifest(
+                    "engine",
+                    null,
+                    Guarantee.EFFECTIVELY_ONCE,
+                    List.of("."),
+                    List.of(),
+                    new Timings(
+                            Duration.ofSeconds(2),
+                            Duration.ofSeconds(10),
+                            Duration.ofSeconds(1),
+                            Duration.ofSeconds(3),
+                            null),
+                    new HostSpec(List.of("host"), Map.of(), 2, Duration.ofSeconds(5)),
+                    List.of()));
+
+    final FakeRecorder recorder = new FakeRecorder();
+    /** What the experiment asked of the cell, such as "pause 1", "heal pause 1" and "submit 0 to 2". */
+    final List<String> calls = new ArrayList<>();
+
+    final List<Message> heldMessages = new ArrayList<>();
+    final List<List<String>> releasedRounds = new ArrayList<>();
+    final List<CellWorkflow> workflows = new ArrayList<>();
+    final IdleTraffic idleTraffic = new IdleTraffic();
+    final Set<Integer> unavailableHosts = new HashSet<>();
+    final Interpreter interpreter;
+    CompletableFuture<Boolean> faultApplication = CompletableFuture.completedFuture(true);
+    int connectionCount = 2;
+    boolean isCompleted;
+    private long messageCount;
+
+    static final class Response implements PendingResponse {
+        String state = "held";
+
+        @Override
+        public boolean isConnectionOpen() {
+            return true;
+        }
+
+        @Override
+        public void sendResponse() {
+            state = "sent";
+        }
+
+        @Override
+        public void closeConnection() {
+            state = "closed";
+        }
+
+        @Override
+        public void refuseRequest(String problem) {
+            state = problem;
+        }
+    }
+
+    FakeCell(Injection... injections) {
+        this(Precondition.NONE, injections);
+    }
+
+    FakeCell(Precondition precondition, Injection... injections) {
+        idleTraffic.addIdleMessage(createRequest(0, "poll"));
+        Experiment experiment = new Experiment(WorkflowShape.TWO_STEPS, precondition, List.of(injections));
+        interpreter = new Interpreter(this, new HoldTimes(PLAN), idleTraffic, experiment, /* isTraced= */ false);
+        interpreter.advanceExperiment();
+    }
+
+    /** Returns whether the experiment has ended. */
+    boolean advanceClock(int durationMs) {
+        boolean hasEnded = interpreter.advanceExperiment();
+        long startNs = recorder.timeNs;
+        for (int elapsedMs = 10; elapsedMs <= durationMs; elapsedMs += 10) {
+            recorder.timeNs = startNs + Duration.ofMillis(elapsedMs).toNanos();
+            hasEnded = interpreter.advanceExperiment();
+        }
+        return hasEnded;
+    }
+
+    /** The first word of {@code content} is the request's shape. */
+    Decision sendRequest(int host, String content) {
+        Message message = createRequest(host, content);
+        Decision decision = interpreter.interceptMessage(message);
+        if (decision == Decision.HOLD) {
+            heldMessages.add(message);
+        }
+        return decision;
+    }
+
+    Response enterGate(int host, int step) {
+        Response response = new Response();
+        interpreter.onGateEntry(getSender(host), step, "execution", response);
+        return response;
+    }
+
+    Optional<Refusal> sendAttempt(int host, int step) {
+        return interpreter.chooseRefusal(createAttempt(host, step));
+    }
+
+    Response storeEffect(int host, int step) {
+        Response ack = new Response();
+        interpreter.onAttemptStored(createAttempt(host, step), ack);
+        return ack;
+    }
+
+    <T> List<T> listEvents(Class<T> type) {
+        return recorder.events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    private Attempt createAttempt(int host, int step) {
+        return new Attempt(step, getSender(host), "logical", "delivery", "execution-" + host, "");
+    }
+
+    private Message createRequest(int host, String content) {
+        long id = messageCount++;
+        return new Message(
+                id,
+                host,
+                "store",
+                id,
+                id,
+                id,
+                Protocol.RESP,
+                Message.Kind.REQUEST,
+                content.split(" ", 2)[0],
+                Message.Outcome.UNKNOWN,
+                recorder.timeNs,
+                false,
+                content);
+    }
+
+    private CellFault injectFault(String name, int host) {
+        calls.add(name);
+        unavailableHosts.add(host);
+        return new CellFault() {
+            @Override
+            public int getId() {
+                return 0;
+            }
+
+            @Override
+            public CompletableFuture<Boolean> getApplication() {
+                return faultApplication;
+            }
+
+            @Override
+            public CompletableFuture<?> healFault() {
+                calls.add("heal " + name);
+                return CompletableFuture.completedFuture(unavailableHosts.remove(host));
+            }
+        };
+    }
+
+    @Override
+    public Manifest getManifest() {
+        return PLAN.getManifest();
+    }
+
+    @Override
+    public Duration getStallThreshold() {
+        return PLAN.getStallThreshold();
+    }
+
+    @Override
+    public int getHostCount() {
+        return 3;
+    }
+
+    @Override
+    public Recorder getRecorder() {
+        return recorder;
+    }
+
+    @Override
+    public Interception getInterception() {
+        return this;
+    }
+
+    @Override
+    public void setListener(CellListener listener) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void setInterceptor(MessageInterceptor interceptor) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<ReleasedMessage>> releaseMessages(Collection<Message> messages) {
+        heldMessages.removeAll(messages);
+        releasedRounds.add(messages.stream()
+                .map(message -> message.shape() + " of " + message.host())
+                .toList());
+        return CompletableFuture.completedFuture(messages.stream()
+                .map(message -> new ReleasedMessage(message, 0, true))
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<List<ReleasedMessage>> releaseAllMessages() {
+        return releaseMessages(List.copyOf(heldMessages));
+    }
+
+    @Override
+    public CellWorkflow declareWorkflow(WorkflowSpec spec) {
+        int firstStep = workflows.stream().mapToInt(CellWorkflow::stepCount).sum();
+        workflows.add(new CellWorkflow(workflows.size(), "workflow-" + workflows.size(), firstStep, spec.stepCount()));
+        return workflows.getLast();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> submitWorkflow(CellWorkflow workflow, int host) {
+        calls.add("submit " + workflow.index() + " to " + host);
+        return CompletableFuture.completedFuture(isHostAvailable(host));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> dispatchWorkflow(CellWorkflow workflow, int host) {
+        calls.add("dispatch " + workflow.index() + " to " + host);
+        return CompletableFuture.completedFuture(isHostAvailable(host));
+    }
+
+    @Override
+    public CompletableFuture<Optional<WorkflowStatus>> queryStatus(CellWorkflow workflow, int host) {
+        calls.add("status");
+        return CompletableFuture.completedFuture(Optional.of(new WorkflowStatus(isCompleted, List.of())));
+    }
+
+    @Override
+    public Sender getSender(int host) {
+        return new Sender(host, 1);
+    }
+
+    @Override
+    public boolean isHostAvailable(int host) {
+        return !unavailableHosts.contains(host);
+    }
+
+    @Override
+    public CellFault crashHost(int host, int step) {
+        return injectFault("crash " + host, host);
+    }
+
+    @Override
+    public CellFault stopHost(int host, int step) {
+        return injectFault("stop " + host, host);
+    }
+
+    @Override
+    public CellFault pauseHost(int host, int step) {
+        return injectFault("pause " + host, host);
+    }
+
+    @Override
+    public CellFault partitionHost(int host, Partition partition, int step) {
+        return injectFault("partition " + host, host);
+    }
+
+    @Override
+    public CellFault crashServices(int step) {
+        return injectFault("crash services", -1);
+    }
+
+    @Override
+    public CellFault withholdAck(Sender sender, int step, PendingResponse ack) {
+        return injectFault("withhold " + sender.host(), sender.host());
+    }
+
+    @Override
+    public CompletableFuture<Integer> resetConnections(int host) {
+        return CompletableFuture.completedFuture(connectionCount);
+    }
+}

@@ -1,0 +1,220 @@
+package dev.effectcert.experiment.interpreter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
+import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.interpreter.FakeCell.Response;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InterpreterTest {
+    static final Point CLAIM = new Point(Point.Kind.REQUEST, 0, "claim", Point.Filter.NAMES_WORKFLOW);
+    static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
+    static final Point EFFECT = Point.atStep(Point.Kind.EFFECT, 0);
+
+    @Test
+    void shouldReachPointOnlyAtFirstMessageThatPassesItsFilter() {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.COMPLETION));
+
+        assertThat(cell.sendRequest(0, "claim workflow-9")).isEqualTo(Decision.PASS);
+        assertThat(cell.sendRequest(0, "renew workflow-0")).isEqualTo(Decision.PASS);
+        assertThat(cell.sendRequest(1, "claim workflow-0")).isEqualTo(Decision.HOLD);
+        assertThat(cell.sendRequest(2, "claim workflow-0")).isEqualTo(Decision.PASS);
+        assertThat(cell.listEvents(PointReached.class)).containsExactly(new PointReached(0, 1));
+    }
+
+    @Test
+    void shouldHoldAckUntilFaultIsConfirmed() {
+        FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.CRASH_HOST, Release.AT_ONCE));
+        cell.faultApplication = new CompletableFuture<>();
+
+        Response ack = cell.storeEffect(1, 0);
+        cell.advanceClock(50);
+        assertThat(ack.state).isEqualTo("held");
+        assertThat(cell.listEvents(ActionApplied.class)).isEmpty();
+
+        cell.faultApplication.complete(true);
+        cell.advanceClock(10);
+        assertThat(ack.state).isEqualTo("sent");
+        assertThat(cell.calls).containsSubsequence("crash 1", "heal crash 1");
+    }
+
+    @Test
+    void shouldReleaseMessageAndRecordNoApplicationIfFaultIsSkipped() {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.PAUSE_HOST, Release.COMPLETION));
+        cell.faultApplication = CompletableFuture.completedFuture(false);
+
+        assertThat(cell.sendRequest(0, "claim workflow-0")).isEqualTo(Decision.HOLD);
+        cell.advanceClock(10);
+
+        assertThat(cell.heldMessages).isEmpty();
+        assertThat(cell.listEvents(ActionApplied.class)).isEmpty();
+    }
+
+    @Test
+    void shouldResumeOwnerWhileSuccessorStillWaitsAtItsGate() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.PAUSE_HOST, Release.SUCCESSOR_AT_GATE));
+        Response owner = cell.enterGate(0, 0);
+        cell.advanceClock(2500);
+        assertThat(owner.state).isEqualTo("held");
+
+        Response successor = cell.enterGate(1, 0);
+        cell.advanceClock(400);
+        assertThat(cell.calls).contains("heal pause 0");
+        assertThat(owner.state).isEqualTo("sent");
+        assertThat(successor.state).isEqualTo("held");
+
+        cell.advanceClock(200);
+        assertThat(successor.state).isEqualTo("sent");
+    }
+
+    @Test
+    void shouldLetSuccessorRunUntilNextGate() {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.NEXT_STEP_AT_GATE));
+        cell.sendRequest(0, "claim workflow-0");
+        cell.advanceClock(2500);
+
+        assertThat(cell.enterGate(1, 0).state).isEqualTo("sent");
+        cell.advanceClock(100);
+        assertThat(cell.heldMessages).hasSize(1);
+
+        assertThat(cell.enterGate(1, 1).state).isEqualTo("held");
+        cell.advanceClock(0);
+        assertThat(cell.listEvents(MessageHeld.class))
+                .containsExactly(new MessageHeld(new Sender(0, 1), "claim", true, false, 0, false, 2_600_000_000L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 100", "300, 2250", "1900, 2250", "3000, 3000"})
+    void shouldEndHoldFarBelowOrPastEveryTimeout(int successorDelayMs, long expectedHoldMs) {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE));
+        cell.sendRequest(0, "claim workflow-0");
+        cell.advanceClock(successorDelayMs);
+        cell.enterGate(1, 0);
+        cell.advanceClock(5000);
+
+        assertThat(cell.listEvents(MessageHeld.class).getFirst().durationNs()).isEqualTo(expectedHoldMs * 1_000_000);
+    }
+
+    @Test
+    void shouldReleaseAtRecoveryDeadlineIfOnlyTheOwnerComes() {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE));
+        cell.sendRequest(0, "claim workflow-0");
+        Response owner = cell.enterGate(0, 0);
+
+        cell.advanceClock(9990);
+        assertThat(owner.state).isEqualTo("held");
+        cell.advanceClock(10);
+
+        assertThat(owner.state).isEqualTo("sent");
+        assertThat(cell.listEvents(ActionReleased.class)).containsExactly(new ActionReleased(0, true));
+    }
+
+    @Test
+    void shouldHoldGateForOneHeartbeatWhileMessageIsAwaited() {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DROP_MESSAGE, Release.AT_ONCE));
+        Response gate = cell.enterGate(0, 0);
+
+        cell.advanceClock(2240);
+        assertThat(gate.state).isEqualTo("held");
+        cell.advanceClock(10);
+        assertThat(gate.state).isEqualTo("sent");
+    }
+
+    @Test
+    void shouldApplySecondFaultToSuccessor() {
+        FakeCell cell = new FakeCell(
+                new Injection(GATE, ActionKind.CRASH_HOST, Release.COMPLETION),
+                new Injection(GATE, ActionKind.PAUSE_HOST, Release.COMPLETION));
+        cell.enterGate(0, 0);
+        cell.advanceClock(2500);
+        cell.enterGate(2, 0);
+
+        assertThat(cell.calls).containsExactly("submit 0 to 0", "crash 0", "pause 2");
+    }
+
+    @Test
+    void shouldSettleEarlierStepBeforeFault() {
+        FakeCell cell = new FakeCell(
+                Precondition.SETTLED_STEP,
+                new Injection(Point.atStep(Point.Kind.GATE, 1), ActionKind.CRASH_HOST, Release.AT_ONCE));
+        assertThat(cell.enterGate(0, 0).state).isEqualTo("sent");
+        cell.storeEffect(0, 0);
+        cell.enterGate(0, 1);
+
+        cell.advanceClock(3490);
+        assertThat(cell.calls).doesNotContain("crash 0");
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("crash 0");
+    }
+
+    @Test
+    void shouldHoldSecondWorkflowOnEveryHostUntilTheEnd() {
+        FakeCell cell = new FakeCell(
+                Precondition.SECOND_WORKFLOW, new Injection(EFFECT, ActionKind.RESET_CONNECTIONS, Release.AT_ONCE));
+        List<Response> gates = new ArrayList<>();
+        for (int host = 0; host < 3; host++) {
+            gates.add(cell.enterGate(host, cell.workflows.getLast().firstStep()));
+            cell.advanceClock(10);
+        }
+        assertThat(cell.calls).containsExactly("submit 1 to 0", "submit 2 to 1", "submit 3 to 2", "submit 0 to 0");
+        cell.storeEffect(0, 0);
+        cell.storeEffect(0, 1);
+        cell.isCompleted = true;
+
+        assertThat(cell.advanceClock(3400)).isFalse();
+        assertThat(gates).allMatch(gate -> gate.state.equals("held"));
+        assertThat(cell.advanceClock(100)).isTrue();
+        assertThat(gates).allMatch(gate -> gate.state.equals("sent"));
+    }
+
+    @Test
+    void shouldQueryStatusOnlyAfterLastEffect() {
+        FakeCell cell = new FakeCell();
+        cell.isCompleted = true;
+        cell.storeEffect(0, 0);
+        cell.advanceClock(3000);
+        assertThat(cell.calls).doesNotContain("status");
+
+        cell.storeEffect(0, 1);
+        assertThat(cell.advanceClock(20)).isTrue();
+        assertThat(cell.interpreter.hasSucceeded()).isTrue();
+    }
+
+    @Test
+    void shouldEndIfEngineMakesNoProgress() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.CRASH_HOST, Release.AT_ONCE));
+
+        assertThat(cell.advanceClock(9000)).isFalse();
+        assertThat(cell.advanceClock(10_000)).isTrue();
+        assertThat(cell.interpreter.hasSucceeded()).isFalse();
+        assertThat(cell.enterGate(0, 0).state).isEqualTo("sent");
+    }
+
+    @Test
+    void shouldSubmitAgainOnlyAfterServicesHaveRestarted() {
+        FakeCell cell = new FakeCell(
+                new Injection(Point.COMPLETION, ActionKind.CRASH_SERVICES, Release.PAST_TIMEOUTS),
+                new Injection(Point.COMPLETION, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE));
+        cell.storeEffect(0, 1);
+        cell.isCompleted = true;
+
+        assertThat(cell.advanceClock(8000)).isTrue();
+        assertThat(cell.calls)
+                .endsWith("crash services", "heal crash services", "submit 0 to 0", "submit 0 to 1", "submit 0 to 2");
+    }
+}

@@ -1,0 +1,128 @@
+package dev.effectcert.experiment.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.Message.Outcome;
+import dev.effectcert.proxy.message.Protocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PointExtractorTest {
+    private static final Experiment BASE = new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of());
+
+    private final IdleTraffic idleTraffic = new IdleTraffic();
+
+    private static final class Run {
+        final PointMatcher matcher = new PointMatcher("workflow-1");
+        final List<Observation> observations = new ArrayList<>();
+        int effectCount;
+        int faultCount;
+
+        /** The first word of {@code request} is its shape. */
+        Run addExchange(long transaction, String request, Outcome outcome) {
+            String shape = request.split(" ", 2)[0];
+            addMessage(createMessage(transaction, Message.Kind.REQUEST, shape, Outcome.UNKNOWN, request));
+            addMessage(createMessage(transaction, Message.Kind.REPLY, shape, outcome, ""));
+            return this;
+        }
+
+        private void addMessage(Message message) {
+            observations.add(new Observation(matcher.matchMessage(message, effectCount), message, faultCount, true));
+        }
+    }
+
+    PointExtractorTest() {
+        for (String shape : List.of("poll", "commit")) {
+            idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, shape, Outcome.UNKNOWN, ""));
+            idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REPLY, shape, Outcome.NONE, ""));
+        }
+    }
+
+    @Test
+    void shouldSubtractIdleTraffic() {
+        Trace trace = extractTrace(BASE, new Run().addExchange(1, "poll", Outcome.NONE));
+
+        assertThat(trace).isEqualTo(new Trace(BASE, List.of(), false, false));
+    }
+
+    @Test
+    void shouldKeepWholeTransactionOfPollWithRows() {
+        Run run = new Run().addExchange(1, "poll", Outcome.ROWS).addExchange(1, "commit", Outcome.NONE);
+
+        assertThat(formatPoints(extractTrace(BASE, run)))
+                .containsExactly(
+                        "0 REQUEST commit HAS_ROWS",
+                        "0 REPLY commit HAS_ROWS",
+                        "0 REQUEST poll ANY",
+                        "0 REPLY poll HAS_ROWS");
+    }
+
+    @Test
+    void shouldIgnoreOrderRepetitionsAndMessagesOfOnlySomeRuns() {
+        Run first = new Run().addExchange(1, "claim workflow-1", Outcome.ROWS).addExchange(2, "notify", Outcome.NONE);
+        Run second = new Run()
+                .addExchange(1, "notify", Outcome.NONE)
+                .addExchange(2, "claim workflow-1", Outcome.NONE)
+                .addExchange(3, "vacuum", Outcome.NONE)
+                .addExchange(4, "claim workflow-1", Outcome.ROWS);
+
+        assertThat(extractTrace(BASE, second, first)).isEqualTo(extractTrace(BASE, first));
+        assertThat(formatPoints(extractTrace(BASE, first))).hasSize(4).contains("0 REPLY claim NAMES_WORKFLOW");
+    }
+
+    @Test
+    void shouldKeepOnlyPointsBetweenFaultAndNextEffect() {
+        Experiment crash = BASE.withInjections(
+                List.of(new Injection(Point.atStep(Point.Kind.GATE, 0), ActionKind.CRASH_HOST, Release.COMPLETION)));
+        Run run = new Run().addExchange(1, "claim", Outcome.NONE);
+        run.faultCount = 1;
+        run.addExchange(2, "rescue", Outcome.NONE);
+        run.effectCount = 1;
+        run.addExchange(3, "complete", Outcome.NONE);
+
+        assertThat(formatPoints(extractTrace(crash, run)))
+                .containsExactly("0 REQUEST rescue ANY", "0 REPLY rescue ANY");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"claim workflow-1, false", "lock workflow-1, true"})
+    void shouldCompareDispatchedClaimWithTracedOne(String dispatchedRequest, boolean expectedToDiffer) {
+        Run traced = new Run().addExchange(1, "claim workflow-1", Outcome.ROWS);
+        Run dispatched = new Run().addExchange(1, dispatchedRequest, Outcome.ROWS);
+
+        Trace trace = new PointExtractor(idleTraffic)
+                .extractTrace(BASE, List.of(traced.observations), dispatched.observations);
+
+        assertThat(trace.dispatchDiffers()).isEqualTo(expectedToDiffer);
+    }
+
+    private Trace extractTrace(Experiment base, Run... runs) {
+        return new PointExtractor(idleTraffic)
+                .extractTrace(base, Stream.of(runs).map(run -> run.observations).toList(), List.of());
+    }
+
+    private static List<String> formatPoints(Trace trace) {
+        return trace.points().stream()
+                .map(point -> point.step() + " " + point.kind() + " " + point.shape() + " " + point.filter())
+                .toList();
+    }
+
+    private static Message createMessage(
+            long transaction, Message.Kind kind, String shape, Outcome outcome, String content) {
+        return new Message(
+                0, 0, "store", 0, 0, transaction, Protocol.POSTGRES, kind, shape, outcome, 0, false, content);
+    }
+}

@@ -1,0 +1,123 @@
+package dev.effectcert.plan.experiment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.HostSpec;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.ServiceSpec;
+import dev.effectcert.protocol.manifest.Timings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class EnumeratorTest {
+    private static final Manifest MANIFEST = createManifest(Duration.ofSeconds(2));
+    private static final Point CLAIM = new Point(Point.Kind.REPLY, 0, "claim ?", Point.Filter.NAMES_WORKFLOW);
+    private static final List<Point> POINTS = List.of(
+            Point.SUBMISSION,
+            CLAIM,
+            Point.atStep(Point.Kind.GATE, 0),
+            Point.atStep(Point.Kind.ATTEMPT, 0),
+            Point.atStep(Point.Kind.EFFECT, 0),
+            Point.atStep(Point.Kind.GATE, 1),
+            new Point(Point.Kind.REQUEST, 2, "complete ?", Point.Filter.NAMES_WORKFLOW),
+            Point.COMPLETION);
+    private static final List<Experiment> BASES = Enumerator.listBases(MANIFEST, 1);
+    private static final Trace TRACE = new Trace(BASES.getFirst(), POINTS, true, false);
+
+    @Test
+    void shouldRequireEveryActionAndPreconditionUnderDistinctIds() {
+        List<Experiment> experiments = Enumerator.listRequired(MANIFEST, TRACE);
+
+        assertThat(experiments)
+                .flatMap(Experiment::injections)
+                .map(Injection::action)
+                .contains(ActionKind.values());
+        assertThat(experiments)
+                .flatMap(Experiment::injections)
+                .map(Injection::point)
+                .containsAll(POINTS);
+        assertThat(experiments).map(Experiment::precondition).contains(Precondition.values());
+        assertThat(experiments).map(Experiment::computeId).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shouldNotRequireFaultsOnHiddenTraffic() {
+        Trace hidden = new Trace(TRACE.base(), POINTS, false, false);
+
+        assertThat(Enumerator.listRequired(MANIFEST, hidden))
+                .flatMap(Experiment::injections)
+                .map(Injection::point)
+                .doesNotContain(CLAIM);
+        assertThat(Enumerator.listOptional(MANIFEST, hidden, 1, 0))
+                .flatMap(Experiment::injections)
+                .map(Injection::point)
+                .contains(CLAIM);
+    }
+
+    @Test
+    void shouldAwaitNoSuccessorOfPausedHostWithoutTakeover() {
+        assertThat(Enumerator.listRequired(createManifest(null), TRACE))
+                .flatMap(Experiment::injections)
+                .filteredOn(injection -> injection.action() == ActionKind.PAUSE_HOST)
+                .map(Injection::release)
+                .containsOnly(Release.PAST_TIMEOUTS);
+    }
+
+    @Test
+    void shouldSamplePairsFromSeedAlone() {
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 1))
+                .isEqualTo(Enumerator.listOptional(MANIFEST, TRACE, 1, 1))
+                .isNotEqualTo(Enumerator.listOptional(MANIFEST, TRACE, 2, 1))
+                .isSubsetOf(Enumerator.listOptional(MANIFEST, TRACE, 1, 2));
+    }
+
+    @Test
+    void shouldDelayEveryRevealedMessageUnderEverySeed() {
+        Trace recovery = new Trace(BASES.get(2), POINTS, true, false);
+        List<Injection> expectedPair = List.of(
+                recovery.base().injections().getFirst(),
+                new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE));
+
+        for (int seed = 0; seed < 20; seed++) {
+            assertThat(Enumerator.listOptional(MANIFEST, recovery, seed, 1))
+                    .hasSize(50)
+                    .map(Experiment::injections)
+                    .contains(expectedPair);
+        }
+    }
+
+    @Test
+    void shouldKeepStoredFormAndDescription() {
+        Experiment experiment = TRACE.base()
+                .withInjections(List.of(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.NEXT_STEP_AT_GATE)));
+        String json = """
+                {"workflow":{"stepCount":2,"branched":false,"firstTestedStep":0,"lastTestedStep":1,"minIdLength":0},\
+                "precondition":"none","injections":[{"point":{"kind":"reply","step":0,"shape":"claim ?",\
+                "filter":"names-workflow"},"action":"delay-message","release":"next-step-at-gate"}]}""";
+
+        assertThat(Json.encode(experiment)).asString().isEqualTo(json);
+        assertThat(Json.decode(Json.encode(experiment), Experiment.class)).isEqualTo(experiment);
+        assertThat(experiment.describeExperiment())
+                .isEqualTo("In a 2-step workflow: at the reply to \"claim ?\" after 0 effects,"
+                        + " delay the message until the next step is at its gate.");
+    }
+
+    private static Manifest createManifest(@Nullable Duration takeoverTimeout) {
+        Duration timeout = Duration.ofSeconds(10);
+        return new Manifest(
+                "engine",
+                null,
+                Guarantee.EFFECTIVELY_ONCE,
+                List.of("."),
+                List.of(Capability.PARALLEL_BRANCHES),
+                new Timings(takeoverTimeout, timeout, Duration.ofSeconds(1), timeout, null),
+                new HostSpec(List.of("host"), Map.of(), 2, timeout),
+                List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), true, timeout)));
+    }
+}
