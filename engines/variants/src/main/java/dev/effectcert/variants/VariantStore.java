@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.reference.host.PeriodicTask;
 import dev.effectcert.reference.store.StorePolicy;
 import dev.effectcert.reference.store.StoreServer;
 import dev.effectcert.sdk.HostEnvironment;
+import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.rocksdb.NativeLibraryLoader;
@@ -22,6 +26,7 @@ import org.rocksdb.RocksIterator;
  * WorkflowTable} directly, so that the reference store needs no operation that deletes data.
  */
 public final class VariantStore {
+    private static final Duration MARKER_INTERVAL = Duration.ofMillis(100);
     private static final String ROW_PREFIX = "row/";
 
     record Row(String owner, long epoch, boolean completed) {}
@@ -40,6 +45,7 @@ public final class VariantStore {
                 case "slow-compaction" -> policy = new StorePolicies.SlowCompaction();
                 // Kind E: crash recovery truncates the outbox, like an unlogged table.
                 case "volatile-outbox" -> runRecovery(rocks -> deleteChildKeys(rocks, "delivery"));
+                case "expired-outbox" -> expireOutboxAfterOutage();
                 case "purged-completion" -> runRecovery(VariantStore::purgeCompletedWorkflows);
                 case "replayed-takeovers" -> runRecovery(VariantStore::replayTakeovers);
                 default -> throw new InvalidInputException("unknown store part \"" + partName + "\"");
@@ -56,6 +62,21 @@ public final class VariantStore {
                         RocksDB.open(options, dataDirectory.resolve("rocksdb").toString())) {
             recovery.editDatabase(rocks);
         }
+    }
+
+    /** Deliveries have a time to live that only a running store extends, so an outage of more than a lease ends it. */
+    private static void expireOutboxAfterOutage() throws IOException, RocksDBException {
+        File marker = HostEnvironment.readProcessEnvironment()
+                .getDataDirectory()
+                .resolve("running")
+                .toFile();
+        long startMs = ManagementFactory.getRuntimeMXBean().getStartTime();
+        if (!marker.createNewFile() && startMs - marker.lastModified() > StoreServer.LEASE_DURATION.toMillis()) {
+            runRecovery(rocks -> deleteChildKeys(rocks, "delivery"));
+        }
+        Runnable updateMarker = () -> marker.setLastModified(System.currentTimeMillis());
+        updateMarker.run();
+        var _ = new PeriodicTask(MARKER_INTERVAL, 1, updateMarker);
     }
 
     /** Kind H: compaction at start-up keeps only incomplete workflows, so a completed id can be created again. */

@@ -43,12 +43,14 @@ class VariantManifestsTest {
     }
 
     @Test
-    void shouldHaveExpectationForEveryVariantThatFitsQuickProfile() throws IOException {
+    void shouldHaveExpectationForEveryVariantThatFitsAShortProfile() throws IOException {
         List<String> expected = new ArrayList<>(List.of("reference"));
         listVariants().stream()
                 .filter(name -> !name.equals("late-redelivery-4m"))
                 .forEach(name -> expected.add("reference:" + name));
-        assertThat(YamlFiles.readTree(Path.of("selftest/expectations.yaml")).findValuesAsText("engine"))
+        assertThat(Stream.of("expectations.yaml", "thorough.yaml")
+                        .flatMap(name ->
+                                YamlFiles.readTree(Path.of("selftest", name)).findValuesAsText("engine").stream()))
                 .containsExactlyInAnyOrderElementsOf(expected);
     }
 
