@@ -21,8 +21,9 @@ public final class DetectingFramer implements Framer {
     private static final String AMQP_SIGNATURE = "AMQP\0\0\11\1";
     private static final Pattern HTTP1_SIGNATURE = Pattern.compile("(GET|HEAD|POST|PUT|PATCH|DELETE) /|OPTIONS ");
     private static final Pattern RESP_SIGNATURE = Pattern.compile("\\*\\d+\r\n\\$");
+    private static final int MIN_MONGO_HANDSHAKE_BYTES = 32;
     private static final int POSTGRES_MAJOR_VERSION = 3;
-    private static final int MAX_POSTGRES_STARTUP_BYTES = 10_000;
+    private static final int MAX_HANDSHAKE_BYTES = 10_000;
     /** The major version in the requests for TLS and GSSAPI encryption, which precede the start-up. */
     private static final int POSTGRES_NEGOTIATION_VERSION = 1234;
 
@@ -118,7 +119,7 @@ public final class DetectingFramer implements Framer {
         earlyData = null;
         isNegotiatingEncryption = false;
         Request earlyRequest = pending.getOldest();
-        framer = selectFramer(signature).apply(pending, splitter);
+        framer = selectFramer(signature, early.fromServer()).apply(pending, splitter);
         if (framer instanceof BurstFramer) {
             return;
         }
@@ -129,7 +130,11 @@ public final class DetectingFramer implements Framer {
         }
     }
 
-    private static BiFunction<PendingRequests, @Nullable MessageSplitter, Framer> selectFramer(ByteBuf signature) {
+    private static BiFunction<PendingRequests, @Nullable MessageSplitter, Framer> selectFramer(
+            ByteBuf signature, ByteBuf greeting) {
+        if (MysqlFramer.isGreeting(greeting)) {
+            return MysqlFramer::new;
+        }
         String text = signature.toString(StandardCharsets.ISO_8859_1);
         if (text.equals(HTTP2_SIGNATURE)) {
             return Http2Framer::new;
@@ -143,7 +148,11 @@ public final class DetectingFramer implements Framer {
         if (RESP_SIGNATURE.matcher(text).lookingAt()) {
             return RespFramer::new;
         }
-        boolean isPostgres = signature.getUnsignedInt(0) <= MAX_POSTGRES_STARTUP_BYTES
+        // The operation code follows the signature, and the framer checks it.
+        if (signature.getIntLE(0) >= MIN_MONGO_HANDSHAKE_BYTES && signature.getIntLE(0) <= MAX_HANDSHAKE_BYTES) {
+            return MongoFramer::new;
+        }
+        boolean isPostgres = signature.getUnsignedInt(0) <= MAX_HANDSHAKE_BYTES
                 && signature.getShort(Integer.BYTES) == POSTGRES_MAJOR_VERSION;
         return isPostgres ? PostgresFramer::new : BurstFramer::new;
     }

@@ -71,8 +71,7 @@ final class PostgresFramer implements Framer {
     }
 
     private Batch startBatch(byte[] statement, int resultCount) {
-        Batch batch =
-                new Batch(pending.startRequest(new Request(PostgresStatements::computeShape, statement)), resultCount);
+        Batch batch = new Batch(pending.startRequest(new Request(Shapes::computeSqlShape, statement)), resultCount);
         batches.add(batch);
         return batch;
     }

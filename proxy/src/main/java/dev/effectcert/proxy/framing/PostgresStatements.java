@@ -5,23 +5,15 @@ import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.regex.Pattern;
 
 /** Remembers the prepared statements of one connection, because a Bind has only the name of its statement. */
 final class PostgresStatements {
     static final byte[] UNKNOWN = "unknown statement".getBytes(StandardCharsets.US_ASCII);
 
     private static final int MAX_COUNT = 1024;
-    private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'?");
 
     private final SequencedMap<String, byte[]> statementsByName =
             new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
-
-    static String computeShape(String statement) {
-        return statement.isBlank()
-                ? "empty statement"
-                : Shapes.removeIds(STRING_LITERAL.matcher(statement).replaceAll("?"));
-    }
 
     static byte[] readString(ByteBuf body) {
         int length = body.bytesBefore((byte) 0);

@@ -1,5 +1,6 @@
 package dev.effectcert.proxy.framing;
 
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** Removes from a request's text what differs between requests of one kind. */
@@ -11,8 +12,15 @@ final class Shapes {
             Pattern.compile("(?<!\\p{Alnum})(\\p{Alpha}*+\\d\\p{Alnum}*+|\\p{XDigit}{8,}+(?!\\p{Alnum}))");
     private static final Pattern ID_SEQUENCE = Pattern.compile("[-$]?\\?(?:[-+.,:$ ]*+\\?)*+");
     private static final Pattern UNPRINTABLE = Pattern.compile("[^!-~]+");
+    private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'?");
 
     private Shapes() {}
+
+    static String computeSqlShape(String statement) {
+        return statement.isBlank()
+                ? "empty statement"
+                : removeIds(STRING_LITERAL.matcher(statement).replaceAll("?"));
+    }
 
     /** Replaces each number, hexadecimal id, word with a digit, or list of those with one question mark. */
     static String removeIds(String text) {

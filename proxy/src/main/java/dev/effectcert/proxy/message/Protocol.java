@@ -3,6 +3,8 @@ package dev.effectcert.proxy.message;
 /** The protocol that was detected on a connection. */
 public enum Protocol {
     POSTGRES,
+    MYSQL,
+    MONGODB,
     RESP,
     HTTP1,
     HTTP2,

@@ -21,6 +21,10 @@ class RecordedTrafficTest extends FramerFixture {
     @ParameterizedTest
     @CsvSource({
         "pgjdbc, true",
+        "connector-j, true",
+        "mysql2, true",
+        "mongodb, false",
+        "mongodb-monitor, false",
         "node-pg, true",
         "ioredis-resp2, true",
         "ioredis-resp3, true",

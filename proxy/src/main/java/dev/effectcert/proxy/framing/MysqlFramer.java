@@ -1,0 +1,197 @@
+package dev.effectcert.proxy.framing;
+
+import dev.effectcert.proxy.message.Message.Outcome;
+import dev.effectcert.proxy.message.Protocol;
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Frames the MySQL protocol. Replies answer commands in order, and a shape is that of the statement. */
+final class MysqlFramer implements Framer {
+    private static final int HEADER_BYTES = 4;
+    /** A packet of this length continues in the next one. */
+    private static final int MAX_PACKET_BYTES = 0xFFFFFF;
+    /** Most drivers put the parameters into the text. */
+    private static final int MAX_STATEMENT_BYTES = 16 * 1024;
+
+    private static final int MAX_REPLY_PREFIX_BYTES = 32;
+    private static final int MAX_PREPARED_STATEMENTS = 16 * 1024;
+    /** Compression, TLS, optional metadata and zstd. */
+    private static final int UNSUPPORTED_CAPABILITIES = 1 << 5 | 1 << 11 | 1 << 25 | 1 << 26;
+
+    private static final int DEPRECATE_EOF_CAPABILITY = 1 << 24;
+    private static final int MARIADB_CAPABILITIES_OFFSET = 28;
+    /** Progress reports and cached metadata. */
+    private static final int UNSUPPORTED_MARIADB_CAPABILITIES = 1 | 1 << 4;
+
+    private static final Pattern ESCAPE_SEQUENCE = Pattern.compile("(?s)\\\\.");
+
+    private final PendingRequests pending;
+    private final @Nullable MessageSplitter splitter;
+    private final @Nullable SqlTransactions transactions;
+    private final Deque<Call> calls = new ArrayDeque<>();
+    private final Map<Integer, String> statementsById = new HashMap<>();
+    private final Packets clientPackets = new Packets(MAX_STATEMENT_BYTES, this::readClientPacket);
+    private final Packets serverPackets = new Packets(MAX_REPLY_PREFIX_BYTES, (_, packet) -> readServerPacket(packet));
+    private boolean hasHandshake;
+    private boolean omitsEof;
+    private boolean hasCommit;
+    private boolean isCloseAnnounced;
+
+    /** {@code statement} is empty unless the command runs or prepares one. */
+    private record Call(Request request, String statement, MysqlReply reply) {}
+
+    MysqlFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
+        this.pending = pending;
+        this.splitter = splitter;
+        transactions = splitter == null ? null : new SqlTransactions(splitter, Protocol.MYSQL);
+    }
+
+    /** Returns whether {@code greeting} is one first packet that announces version 10 of the protocol. */
+    static boolean isGreeting(ByteBuf greeting) {
+        return greeting.readableBytes() > HEADER_BYTES
+                && greeting.getIntLE(0) == greeting.readableBytes() - HEADER_BYTES
+                && greeting.getByte(HEADER_BYTES) == 10;
+    }
+
+    @Override
+    public boolean readClientData(ByteBuf data) {
+        clientPackets.readData(data);
+        return !calls.isEmpty();
+    }
+
+    @Override
+    public boolean readServerData(ByteBuf data) {
+        hasCommit = false;
+        serverPackets.readData(data);
+        return true;
+    }
+
+    @Override
+    public boolean mayConfirmCommit() {
+        return hasCommit;
+    }
+
+    @Override
+    public boolean isCloseAnnounced() {
+        return isCloseAnnounced;
+    }
+
+    private void readClientPacket(int sequence, ByteBuf packet) {
+        if (!hasHandshake) {
+            readHandshake(packet);
+        }
+        // Later packets of an exchange belong to the authentication.
+        Request request = sequence == 0 ? readCommand(packet) : null;
+        if (splitter != null && transactions != null && request != null) {
+            splitter.endRequest(
+                    clientPackets.getUnreadBytes(), request, transactions.createExchange(request.computeShape()));
+        } else if (splitter != null) {
+            splitter.endClientControl(clientPackets.getUnreadBytes());
+        }
+    }
+
+    private void readHandshake(ByteBuf packet) {
+        FramingException.require(
+                (packet.getIntLE(0) & UNSUPPORTED_CAPABILITIES) == 0
+                        && (packet.getIntLE(MARIADB_CAPABILITIES_OFFSET) & UNSUPPORTED_MARIADB_CAPABILITIES) == 0,
+                "the client has a capability that changes the packets");
+        hasHandshake = true;
+        omitsEof = (packet.getIntLE(0) & DEPRECATE_EOF_CAPABILITY) != 0;
+        startCall("startup", "", MysqlReply.State.AUTHENTICATION);
+    }
+
+    /** Returns null for a command without a reply. */
+    private @Nullable Request readCommand(ByteBuf packet) {
+        byte command = packet.readByte();
+        isCloseAnnounced = command == 0x01;
+        return switch (command) {
+            case 0x01, 0x18 -> null; // Quit, part of a long parameter
+            case 0x03 -> startCall("", packet.toString(StandardCharsets.ISO_8859_1), MysqlReply.State.RESULT);
+            case 0x0E -> startCall("ping", "", MysqlReply.State.RESULT);
+            case 0x02, 0x1A, 0x1B, 0x1F -> startCall("session command", "", MysqlReply.State.RESULT);
+            case 0x16 ->
+                startCall("PREPARE ", packet.toString(StandardCharsets.ISO_8859_1), MysqlReply.State.PREPARATION);
+            case 0x17 -> startCall("", findStatement(packet), MysqlReply.State.RESULT);
+            case 0x1C -> startCall("FETCH ", findStatement(packet), MysqlReply.State.ROWS);
+            case 0x19 -> { // Close a statement
+                statementsById.remove(packet.readIntLE());
+                yield null;
+            }
+            default -> throw new FramingException("the command " + command + " is unknown");
+        };
+    }
+
+    private String findStatement(ByteBuf packet) {
+        return statementsById.getOrDefault(packet.readIntLE(), "unknown statement");
+    }
+
+    private Request startCall(String prefix, String statement, MysqlReply.State firstState) {
+        Request request = new Request(
+                text -> Shapes.computeSqlShape(ESCAPE_SEQUENCE.matcher(text).replaceAll("")),
+                (prefix + statement).getBytes(StandardCharsets.ISO_8859_1));
+        calls.add(new Call(pending.startRequest(request), statement, new MysqlReply(firstState, omitsEof)));
+        return request;
+    }
+
+    private void readServerPacket(ByteBuf packet) {
+        Call call = calls.peek();
+        Exchange exchange = call == null ? null : call.request().getExchange();
+        if (call != null && call.reply().readPacket(packet)) {
+            endCall(calls.remove(), exchange);
+        } else if (splitter != null && exchange == null) {
+            splitter.endServerControl(serverPackets.getUnreadBytes());
+        }
+    }
+
+    private void endCall(Call call, @Nullable Exchange exchange) {
+        MysqlReply reply = call.reply();
+        pending.endRequest(call.request());
+        if (reply.getStatementId() != 0) {
+            FramingException.require(statementsById.size() < MAX_PREPARED_STATEMENTS, "too many prepared statements");
+            statementsById.put(reply.getStatementId(), call.statement());
+        } else if (reply.getOutcome() != Outcome.ERROR) {
+            hasCommit |= !call.statement().isEmpty() && !reply.isInTransaction();
+            if (transactions != null && exchange != null && calls.isEmpty()) {
+                transactions.setOpen(exchange, reply.isInTransaction());
+            }
+        }
+        if (splitter != null) {
+            splitter.endReply(serverPackets.getUnreadBytes(), exchange, reply.getOutcome());
+        }
+    }
+
+    /** A header is a 24-bit length and the packet's sequence number within its exchange. */
+    private static final class Packets extends FrameReader {
+        private final int copyLimit;
+        private final BiConsumer<Integer, ByteBuf> consumer;
+
+        Packets(int copyLimit, BiConsumer<Integer, ByteBuf> consumer) {
+            super(HEADER_BYTES);
+            this.copyLimit = copyLimit;
+            this.consumer = consumer;
+        }
+
+        @Override
+        int readHeader(ByteBuf header) {
+            FramingException.require(header.getUnsignedMediumLE(0) < MAX_PACKET_BYTES, "a message spans packets");
+            return header.getUnsignedMediumLE(0);
+        }
+
+        @Override
+        int getCopyLimit(ByteBuf header) {
+            return copyLimit;
+        }
+
+        @Override
+        void readFrame(ByteBuf header, ByteBuf body) {
+            consumer.accept((int) header.getUnsignedByte(3), body);
+        }
+    }
+}
