@@ -36,7 +36,9 @@ def _find_justified_reasons(run: Run) -> set[str]:
 
 def check_no_invented_violation(_history: History, run: Run) -> Iterator[str]:
     reasons = run.find_reasons("unmet")
-    if reasons - _find_justified_reasons(run) or (run.outcome == "fail" and not reasons):
+    if reasons.difference(*map(_find_justified_reasons, run.list_deployments())) or (
+        run.outcome == "fail" and not reasons
+    ):
         yield f"{run.outcome} for {sorted(reasons)}, which the hosts' requests do not show"
 
 
@@ -72,7 +74,10 @@ def check_altered_payload_blocks(_history: History, run: Run) -> Iterator[str]:
 
 
 def check_incomplete_evidence_blocks(_history: History, run: Run) -> Iterator[str]:
-    repeated = find_repeated_steps(run.bundle.find_engine_attempts(), run.workload.guarantee)
+    repeated = any(
+        find_repeated_steps(deployment.bundle.find_engine_attempts(), run.workload.guarantee)
+        for deployment in run.list_deployments()
+    )
     expected = "fail" if repeated else "runner_blocked"
     if run.bundle.defects and run.outcome != expected:
         yield f"{run.outcome} instead of {expected}, although {run.bundle.defects[0]}"

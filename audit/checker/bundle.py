@@ -19,17 +19,29 @@ class Bundle:
     defects: list[str] = field(default_factory=list)
     # Computed from the bytes of schedule.json.
     schedule_digest: str = ""
+    # The deployment that `find_records` and `find_engine_attempts` read. None is the main one.
+    cell: int | None = None
 
     def find_records(self, type_name: str) -> list[EvidenceRecord]:
-        return [record for record in self.records.values() if record.type_name == type_name]
+        return [record for record in self._list_own_records() if record.type_name == type_name]
 
     def find_attempt_times(self, agent: int) -> list[int]:
-        """Returns when `agent` recorded each attempt of the engine, in ascending nanoseconds."""
+        """Returns when `agent` recorded each attempt of any deployment, in ascending nanoseconds."""
         records = (record for record in self.records.values() if record.agent == agent)
-        return sorted(record.time_ns for record in records if record.attempt and record.attempt.host >= 0)
+        return sorted(
+            record.time_ns
+            for record in records
+            if record.type_name == "AttemptRefused" or (record.attempt and record.attempt.host >= 0)
+        )
 
     def find_engine_attempts(self) -> list[Attempt]:
-        return [record.attempt for record in self.records.values() if record.attempt and record.attempt.host >= 0]
+        return [record.attempt for record in self._list_own_records() if record.attempt and record.attempt.host >= 0]
+
+    def list_cells(self) -> list[int]:
+        return sorted({record.cell for record in self.records.values() if record.cell is not None})
+
+    def _list_own_records(self) -> list[EvidenceRecord]:
+        return [record for record in self.records.values() if record.cell == self.cell]
 
 
 def compute_digest(content: bytes) -> str:
@@ -41,7 +53,7 @@ def read_bundle(evidence_directory: Path) -> Bundle:
     run_content = (evidence_directory / "run.json").read_bytes()
     run = json.loads(run_content)
     index = json.loads((evidence_directory / "seals.json").read_bytes())
-    if index["formatVersion"] != 2:
+    if (index["formatVersion"], index.get("recordVersion")) != (3, 2):
         raise ValueError(f"{evidence_directory}: unsupported formatVersion {index['formatVersion']}")
     if index["runDigest"] != compute_digest(run_content):
         bundle.alterations.append("run.json does not match runDigest")

@@ -20,17 +20,20 @@ from audit.checker import (
 from audit.checker.history import History, Run
 from audit.engine.settings import JsonObject
 
-RUN_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
+DEPLOYMENT_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
     durability.check_acked_attempts_stored,
     durability.check_stored_attempts_sent,
     durability.check_ack_needs_majority,
-    durability.check_effect_counts,
+    durability.check_refusals_stored,
     durability.check_valid_requests_accepted,
+    accuracy.check_no_missed_duplicate,
+]
+RUN_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
+    durability.check_effect_counts,
     overlap.check_pass_needs_overlap,
     overlap.check_proven_races_observed,
     finality.check_quiet_window,
     finality.check_recorded_quiet_window,
-    accuracy.check_no_missed_duplicate,
     accuracy.check_no_invented_violation,
     accuracy.check_every_repeat_reported,
     accuracy.check_pass_needs_every_effect,
@@ -77,18 +80,22 @@ class Violation(NamedTuple):
 def find_violations(history: History) -> list[Violation]:
     return [
         Violation(run_check.__name__, f"run {run.run_id} ({run.submission.name}): {message}")
-        for run_check in RUN_CHECKS
+        for run_check in DEPLOYMENT_CHECKS + RUN_CHECKS
         for run in history.runs
-        for message in run_check(history, run)
+        for deployment in (run.list_deployments() if run_check in DEPLOYMENT_CHECKS else [run])
+        for message in run_check(history, deployment)
     ] + [Violation(check.__name__, message) for check in HISTORY_CHECKS for message in check(history)]
 
 
 def summarize_history(history: History) -> JsonObject:
+    deployments = [deployment for run in history.runs for deployment in run.list_deployments()]
     return {
         "runs": dict(Counter(run.outcome for run in history.runs)),
         "runs with incomplete evidence": sum(bool(run.bundle.defects) for run in history.runs),
-        "gateway requests": sum(len(run.calls) for run in history.runs),
-        "acknowledged attempts": sum(len(run.find_acked_effects()) for run in history.runs),
+        "cells": len(deployments) - len(history.runs),
+        "gateway requests": sum(len(run.calls) for run in deployments),
+        "acknowledged attempts": sum(len(run.find_acked_effects()) for run in deployments),
+        "attempts refused by experiments": sum(len(run.bundle.find_records("AttemptRefused")) for run in deployments),
         "requests refused after a seal": sum(call.status == 410 for run in history.runs for call in run.calls),
         "probes": len(history.probes),
         "lab reads": len(history.reads),

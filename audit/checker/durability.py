@@ -5,6 +5,8 @@ from collections.abc import Iterator
 
 from audit.checker.history import CLOCK_TOLERANCE_S, History, Run
 
+REFUSAL_STATUSES = {"unavailable": 503, "too-many-requests": 429, "connection-closed": None}
+
 
 def check_acked_attempts_stored(_history: History, run: Run) -> Iterator[str]:
     acked = Counter(call.to_attempt() for call in run.find_acked_effects())
@@ -35,6 +37,21 @@ def check_effect_counts(_history: History, run: Run) -> Iterator[str]:
         yield f"the verdict counts {actual}, but the evidence has {expected}"
 
 
+def check_refusals_stored(_history: History, run: Run) -> Iterator[str]:
+    """A refusal is no effect, so a record of one that the host did not get could hide a duplicate."""
+    events = (record.event for record in run.bundle.find_records("AttemptRefused"))
+    stored = Counter((event["executionId"], REFUSAL_STATUSES[event["refusal"]]) for event in events)
+    received = Counter((call.body["executionId"], call.status) for call in run.find_calls("/v1/effects"))
+    for execution_id, status in received - stored:
+        if status in (429, 503):
+            yield f"execution {execution_id} received a {status} that is not in the evidence"
+    unconfirmed = Counter((execution_id, None) for execution_id, _ in (stored - received).elements())
+    for (execution_id, _), count in unconfirmed.items():
+        if count > (received - stored)[execution_id, None]:
+            yield f"execution {execution_id} has a refusal in the evidence that it cannot have received"
+
+
 def check_valid_requests_accepted(_history: History, run: Run) -> Iterator[str]:
-    if statuses := {(call.path, call.status) for call in run.calls if call.status not in (204, 410, None)}:
+    allowed = (204, 410, None) if run.bundle.cell is None else (204, 410, *REFUSAL_STATUSES.values())
+    if statuses := {(call.path, call.status) for call in run.calls if call.status not in allowed}:
         yield f"valid requests received {sorted(statuses)}"

@@ -58,7 +58,8 @@ def _needs_quiet_window(history: History, run: Run) -> bool:
 
 
 def check_quiet_window(history: History, run: Run) -> Iterator[str]:
-    sent_times = sorted((call.sent_time for call in run.find_acked_effects()), reverse=True)
+    calls = (call for deployment in run.list_deployments() for call in deployment.find_acked_effects())
+    sent_times = sorted((call.sent_time for call in calls), reverse=True)
     sent_times = sent_times[len(find_agents_with_late_attempt(run)) :]
     if not sent_times or not _needs_quiet_window(history, run):
         return

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import StrEnum
 from http import HTTPStatus
 from pathlib import Path
@@ -94,6 +94,7 @@ class Run:
     calls: list[GatewayCall] = field(default_factory=list)
     # When the lab responded to a cancellation.
     cancel_time: float | None = None
+    cell_calls: dict[int, list[GatewayCall]] = field(default_factory=dict)
 
     @property
     def workload(self) -> Workload:
@@ -102,6 +103,13 @@ class Run:
     @property
     def outcome(self) -> str:
         return str(self.verdict["outcome"])
+
+    def list_deployments(self) -> list["Run"]:
+        """Returns this run, and a copy for each cell that has only the cell's calls and records."""
+        return [self] + [
+            replace(self, bundle=replace(self.bundle, cell=cell), calls=self.cell_calls.get(cell, []))
+            for cell in self.bundle.list_cells()
+        ]
 
     def find_reasons(self, status: str) -> set[str]:
         return {row["reason"] for row in self.verdict["requirements"] if row["status"] == status}

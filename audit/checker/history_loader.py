@@ -101,7 +101,7 @@ def _load_runs(records: RecordsByType, runs_directory: Path) -> Iterator[Run]:
 
 
 def _load_calls(records: RecordsByType) -> list[list[GatewayCall]]:
-    """Returns the calls grouped by store id, of which each run has one."""
+    """Returns the calls grouped by store id, of which each deployment has one."""
     responses = {record["id"]: record for record in records["gateway-response"]}
     calls_by_store = defaultdict(list)
     for record in records["gateway-request"]:
@@ -113,8 +113,18 @@ def _load_calls(records: RecordsByType) -> list[list[GatewayCall]]:
 
 
 def _attribute_calls(history: History, call_groups: list[list[GatewayCall]]) -> None:
-    """Hosts are not told their run's id, so a group belongs to the run whose evidence has any of its execution ids."""
-    runs = {attempt.execution_id: run for run in history.runs for attempt in run.bundle.find_engine_attempts()}
+    """Hosts are not told their run's id, so a group belongs to the deployment that has any of its execution ids."""
+    owners = {
+        record.attempt.execution_id if record.attempt else record.event["executionId"]: (run, record.cell)
+        for run in history.runs
+        for record in run.bundle.records.values()
+        if record.type_name in ("Attempt", "AttemptRefused")
+    }
     for calls in call_groups:
-        run = next((runs[call.body["executionId"]] for call in calls if call.body.get("executionId") in runs), None)
-        (run.calls if run else history.unattributed_calls).extend(calls)
+        run, cell = next(
+            (owners[call.body["executionId"]] for call in calls if call.body.get("executionId") in owners), (None, None)
+        )
+        if run is None:
+            history.unattributed_calls += calls
+        else:
+            (run.calls if cell is None else run.cell_calls.setdefault(cell, [])).extend(calls)

@@ -14,6 +14,7 @@ BATCH_HEADER = struct.Struct(">QIQQ?32s")
 CRC_LENGTH = 4
 ATTEMPT_KIND = 1
 EVENT_KIND = 2
+CELL_FLAG = 16
 
 
 class StreamFormatError(Exception):
@@ -39,6 +40,8 @@ class EvidenceRecord:
     type_name: str
     event: JsonObject
     attempt: Attempt | None = None
+    # None in the main deployment.
+    cell: int | None = None
 
 
 @dataclass
@@ -53,13 +56,16 @@ class RecordDecoder(io.BytesIO):
     def read_record(self) -> EvidenceRecord:
         kind = self._read_bytes(1)[0]
         header = self._read_varint(), self._read_varint(), self._read_varint()
+        cell = self._read_varint() if kind & CELL_FLAG else None
+        kind &= ~CELL_FLAG
         if kind == EVENT_KIND:
-            return EvidenceRecord(*header, self._read_string(), json.loads(self._read_bytes(self._read_varint())))
+            type_name = self._read_string()
+            return EvidenceRecord(*header, type_name, json.loads(self._read_bytes(self._read_varint())), cell=cell)
         if kind != ATTEMPT_KIND:
             raise StreamFormatError(f"unknown record kind {kind}")
         step, host, incarnation = self._read_varint(), self._read_varint(), self._read_varint()
         attempt = Attempt(host, incarnation, *(self._read_string() for _ in range(4)))
-        return EvidenceRecord(*header, "Attempt", {"step": step}, attempt)
+        return EvidenceRecord(*header, "Attempt", {"step": step}, attempt, cell)
 
     def _read_bytes(self, length: int) -> bytes:
         content = self.read(length)

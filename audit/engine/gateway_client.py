@@ -47,7 +47,7 @@ class GatewayClient:
         """Returns whether an attempt of `effect` was acknowledged."""
         for timeout_s in ATTEMPT_TIMEOUTS_S:
             status = self.post_request("/v1/effects", effect, timeout_s)
-            if status is not None:
+            if status not in (None, HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
                 return status == HTTPStatus.NO_CONTENT
             time.sleep(RETRY_DELAY_S)
         return False

@@ -53,7 +53,7 @@ def write_bundle(directory, batches_by_shard, is_closed=True):
     (directory / "run.json").write_bytes(run)
     (directory / "schedule.json").write_bytes(b"{}")
     digests = {"runDigest": compute_digest(run), "scheduleDigest": compute_digest(b"{}")}
-    index = {"formatVersion": 2, **digests, "seals": ends, "exported": ends}
+    index = {"formatVersion": 3, "recordVersion": 2, **digests, "seals": ends, "exported": ends}
     (directory / "seals.json").write_text(json.dumps(index))
 
 
@@ -73,6 +73,18 @@ def add_stored_effect(run, call, agent=0, time_s=0):
 def add_event(run, type_name, event, agent=0, time_s=0):
     sequence = len(run.bundle.records)
     run.bundle.records[agent, sequence] = EvidenceRecord(agent, sequence, time_s * 10**9, type_name, event)
+
+
+def add_cell_call(run, call, refusal=None, is_stored=True, time_s=0):
+    run.cell_calls.setdefault(0, []).append(call)
+    header = 0, len(run.bundle.records), time_s * 10**9
+    if refusal:
+        record = EvidenceRecord(*header, "AttemptRefused", call.body | {"refusal": refusal}, cell=0)
+    elif is_stored:
+        record = EvidenceRecord(*header, "Attempt", {}, call.to_attempt(), cell=0)
+    else:
+        record = EvidenceRecord(*header, "CellStarted", {}, cell=0)
+    run.bundle.records[header[:2]] = record
 
 
 def add_scenario_result(run, scenario, result):
@@ -118,7 +130,7 @@ def build_history(directory):
 
 def build_run(directory, variant, outcome, step_count, race_count):
     verdict = {
-        "rulesVersion": 2,
+        "rulesVersion": 3,
         "outcome": outcome,
         "summary": outcome,
         "certifying": False,

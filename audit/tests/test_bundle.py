@@ -32,6 +32,10 @@ class BundleTest(unittest.TestCase):
         self.assertEqual((1, 300, 3, {"step": 4}), (record.agent, record.sequence, record.time_ns, record.event))
         self.assertEqual(Attempt(-1, 1, "\u00e9", "\u0394", "\U0001d521", "p"), record.attempt)
 
+    def test_decodes_event_of_cell(self):
+        record = RecordDecoder(bytes.fromhex("12 02 04 06  0a  0241 047b7d")).read_record()
+        self.assertEqual((5, "A", {}), (record.cell, record.type_name, record.event))
+
     def test_counts_record_in_two_shards_once(self):
         write_bundle(self.directory, [[FIRST], [SEALED + FIRST]])
         bundle = read_bundle(self.directory)

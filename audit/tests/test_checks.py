@@ -5,7 +5,7 @@ import unittest
 from dataclasses import replace
 from pathlib import Path
 
-from audit.checker.checks import HISTORY_CHECKS, RUN_CHECKS, find_violations
+from audit.checker.checks import DEPLOYMENT_CHECKS, HISTORY_CHECKS, RUN_CHECKS, find_violations
 from audit.checker.finality import LATE_ATTEMPT_CAUSE
 from audit.checker.history import Probe, ProbeTopic, ResourceRead
 from audit.checker.stream_reader import EvidenceRecord
@@ -14,6 +14,7 @@ from audit.tests.fixtures import (
     EFFECT_TIME,
     QUIET_WINDOW_S,
     SEAL_ID,
+    add_cell_call,
     add_event,
     add_scenario_result,
     add_stored_effect,
@@ -116,7 +117,10 @@ class ChecksTest(unittest.TestCase):
 
     def test_covers_every_check(self):
         source = Path(__file__).read_text()
-        self.assertEqual([], [check for check in RUN_CHECKS + HISTORY_CHECKS if f'"{check.__name__}"' not in source])
+        self.assertEqual(
+            [],
+            [check for check in DEPLOYMENT_CHECKS + RUN_CHECKS + HISTORY_CHECKS if f'"{check.__name__}"' not in source],
+        )
 
     def test_reports_lost_acked_retry(self):
         self.passed.calls.append(self.passed.calls[-1])
@@ -518,6 +522,33 @@ class ChecksTest(unittest.TestCase):
     def test_reports_evidence_served_after_purge(self):
         self.add_probe(ProbeTopic.PURGE, 410, 200)
         self.assert_violations("check_purge")
+
+    def test_accepts_cell_with_refusals_and_the_ids_of_the_main_deployment(self):
+        add_cell_call(self.passed, build_effect_call(0, "refused", status=503), "unavailable")
+        add_cell_call(self.passed, build_effect_call(0, "refused", status=None), "too-many-requests")
+        add_cell_call(self.passed, build_effect_call(0, "cell"))
+        self.assert_violations()
+
+    def test_reports_missed_duplicate_in_cell(self):
+        for execution_id in ("first", "second"):
+            add_cell_call(self.passed, build_effect_call(0, execution_id))
+        self.assert_violations("check_no_missed_duplicate")
+
+    def test_reports_lost_attempt_of_cell(self):
+        add_cell_call(self.passed, build_effect_call(0, "cell"), is_stored=False)
+        self.assert_violations("check_acked_attempts_stored")
+
+    def test_reports_refusal_without_record(self):
+        add_cell_call(self.passed, build_effect_call(0, "cell", status=429), is_stored=False)
+        self.assert_violations("check_refusals_stored")
+
+    def test_reports_acked_attempt_stored_as_refused(self):
+        add_cell_call(self.passed, build_effect_call(0, "cell"), "connection-closed")
+        self.assert_violations("check_acked_attempts_stored", "check_refusals_stored")
+
+    def test_reports_refused_attempt_of_cell_within_quiet_window(self):
+        add_cell_call(self.passed, build_effect_call(0, "cell", status=503), "unavailable", time_s=1)
+        self.assert_violations("check_recorded_quiet_window")
 
     def test_reports_other_outcome_after_rollback(self):
         self.add_probe(ProbeTopic.ROLLBACK, "pass", "runner_blocked")
