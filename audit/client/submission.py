@@ -20,6 +20,7 @@ class Workload:
     step_count: int = SHORT_STEP_COUNT
     # The stage, or `queued`, in which the client cancels the run.
     cancel_stage: str | None = None
+    has_experiments: bool = False
 
     @property
     def quiet_window_s(self) -> int:
@@ -39,6 +40,7 @@ class Workload:
             "steps": self.step_count,
             "load": {"offeredRate": 400},
             "races": {"widths": {2: 1, 4: 1}, "minimumProven": MINIMUM_PROVEN_RACES},
+            "experiments": {"enabled": self.has_experiments, "pairsPerFault": 0},
             "windows": windows,
         }
 
@@ -98,6 +100,7 @@ ALL_WORKLOADS = [
     # The lab of `audit/run` places the fifth and sixth run on two agents each.
     Workload(Variant.SEAL_DUPLICATE),
     *LONG_WORKLOADS[2:],
+    Workload(Variant.CORRECT, has_experiments=True),
     Workload(Variant.LOST_EFFECT),
     Workload(Variant.CORRECT, Guarantee.AT_MOST_ONCE),
     Workload(Variant.LOST_EFFECT, Guarantee.AT_MOST_ONCE),
