@@ -9,6 +9,10 @@
   <artifactId>effectcert-supervisor</artifactId>
   <description>Engine processes, their directories and their sandbox.</description>
 
+  <properties>
+    <!-- These tests need umoci. -->
+    <excludedGroups>images</excludedGroups>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.effectcert</groupId>
@@ -17,6 +21,10 @@
     <dependency>
       <groupId>dev.effectcert</groupId>
       <artifactId>effectcert-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
     </dependency>
     <dependency>
       <groupId>commons-io</groupId>

@@ -11,7 +11,7 @@
 
   <properties>
     <!-- These need servers and a browser that only .ci/run installs. -->
-    <excludedGroups>adapters,browser</excludedGroups>
+    <excludedGroups>adapters,browser,images</excludedGroups>
     <skipTests>${skipSystemTests}</skipTests>
   </properties>
 

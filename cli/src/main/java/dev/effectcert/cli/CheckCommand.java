@@ -3,13 +3,27 @@ package dev.effectcert.cli;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.experiment.check.ContractCheck;
 import dev.effectcert.experiment.check.PartResult;
+import dev.effectcert.lab.archive.ArchiveExtractor;
+import dev.effectcert.lab.archive.BuildScanner;
+import dev.effectcert.lab.archive.UploadPolicy;
+import dev.effectcert.lab.archive.ZipWriter;
+import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.protocol.config.FieldChecks;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.supervisor.engine.RunDirectory;
+import dev.effectcert.supervisor.sandbox.Isolation;
+import dev.effectcert.supervisor.sandbox.IsolationConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,18 +38,43 @@ import picocli.CommandLine.Parameters;
         })
 final class CheckCommand implements Callable<Integer> {
     private static final int STATE_WIDTH = 9;
+    private static final String SANDBOX_NOTE = """
+
+            The engine ran in a lab's sandbox: with only the manifest's files and the system's programs, not as root, and with
+            no outside network. Add a runtime outside /usr with --read-only PATH, or pass --no-sandbox.
+            """;
 
     @Parameters(paramLabel = "ENGINE", description = "The path of an engine.yaml, reference, or reference:VARIANT.")
     String engine = "";
 
+    @Option(
+            names = "--read-only",
+            paramLabel = "PATH",
+            description = "A path that the sandbox also contains, as the lab's isolation.readOnlyPaths. Repeatable.")
+    List<Path> readOnlyPaths = new ArrayList<>();
+
+    @Option(names = "--no-sandbox", description = "Runs the engine unconfined and in its own directory, as run does.")
+    boolean isUnconfined;
+
     @Override
     public Integer call() throws IOException {
         Path manifestFile = EngineLocator.locateManifest(engine);
+        Manifest manifest = Manifests.load(manifestFile);
         Path root = Files.createTempDirectory("effectcert-check-");
         RunDirectory directory = new RunDirectory(root);
         boolean hasFailed = false;
         try {
-            hasFailed = !ContractCheck.checkEngine(manifestFile, directory, CheckCommand::printResult);
+            Isolation isolation = selectIsolation(root);
+            boolean hasSandbox = !isolation.equals(Isolation.DISABLED);
+            hasFailed = !ContractCheck.checkEngine(
+                    hasSandbox ? copyBuild(manifestFile, manifest, root) : manifestFile,
+                    directory,
+                    isolation,
+                    CheckCommand::printResult);
+            printUploadRefusal(manifestFile);
+            if (hasFailed && hasSandbox) {
+                System.out.print(SANDBOX_NOTE);
+            }
         } finally {
             if (!hasFailed) {
                 directory.close();
@@ -47,6 +86,44 @@ final class CheckCommand implements Callable<Integer> {
                         : "\nEvery part is ok. Next: "
                                 + RunCommands.formatCommand("run", "--profile", "quick", "--engine", engine));
         return hasFailed ? ExitCodes.FAIL : ExitCodes.PASS;
+    }
+
+    private Isolation selectIsolation(Path root) throws IOException {
+        if (isUnconfined) {
+            return Isolation.DISABLED;
+        }
+        for (Path path : readOnlyPaths) {
+            new FieldChecks("--read-only").require(Files.exists(path), path.toString(), "does not exist");
+        }
+        List<String> paths = readOnlyPaths.stream()
+                .map(path -> path.toAbsolutePath().toString())
+                .toList();
+        try {
+            return Isolation.verifySupport(IsolationConfig.ofReadOnlyPaths(paths), root, List.of());
+        } catch (Isolation.UnsupportedMachineException e) {
+            System.err.println("The engine runs unconfined, unlike in a lab: "
+                    + Objects.requireNonNull(e.getCause()).getMessage());
+            return Isolation.DISABLED;
+        }
+    }
+
+    /** Copies the build as it would reach an agent, and returns the copy of {@code manifestFile}. */
+    private static Path copyBuild(Path manifestFile, Manifest manifest, Path root) throws IOException {
+        Path archive = root.resolve("build.zip");
+        ZipWriter.writeBuild(
+                BuildScanner.scanBuild(manifestFile, manifest.files(), BuildScanner.Source.LOCAL), "", archive);
+        ArchiveExtractor.extractStoredBuild(archive, root.resolve("build"));
+        Files.delete(archive);
+        return root.resolve("build").resolve(manifestFile.getFileName());
+    }
+
+    private static void printUploadRefusal(Path manifestFile) throws IOException {
+        try {
+            UploadPolicy.selectContents(manifestFile, BuildScanner.Source.UPLOAD);
+        } catch (InvalidInputException e) {
+            System.out.println(
+                    "\nsubmit would refuse this build: " + TerminalText.escapeControls(String.valueOf(e.getMessage())));
+        }
     }
 
     private static void printResult(PartResult result) {

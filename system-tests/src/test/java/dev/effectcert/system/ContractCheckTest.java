@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,9 @@ class ContractCheckTest {
     @ValueSource(strings = {"db-scheduler", "quartz", "dbos", "temporal"})
     void shouldAcceptAdapter(String adapter) throws Exception {
         Files.createSymbolicLink(directory.resolve("engines"), CommandProcess.LAUNCHER.resolveSibling("engines"));
-        runCommand(directory, "check engines/" + adapter + "/engine.yaml", 0);
+        // Temporal's server is installed outside /usr.
+        String options = adapter.equals("temporal") ? " --no-sandbox" : "";
+        runCommand(directory, "check engines/" + adapter + "/engine.yaml" + options, 0);
     }
 
     @ParameterizedTest
@@ -52,12 +55,7 @@ class ContractCheckTest {
 
     @Test
     void shouldQuoteTheOutputOfAHostThatDoesNotStart() throws Exception {
-        Files.writeString(directory.resolve("engine.yaml"), """
-                name: broken
-                guarantee: exactly-once
-                timings: {recoveryDeadline: 5s, ackTimeout: 1s, redeliveryHorizon: 3s}
-                host: {command: [sh, -c, "echo answer $((6 * 7)); exit 9"]}
-                """);
+        writeManifest("echo answer $((6 * 7)); exit 9");
 
         assertThat(runFailingCheck("engine.yaml"))
                 .contains("FAILED   health", "exited with code 9", "answer 42", "skipped  start (needs health)");
@@ -72,22 +70,47 @@ class ContractCheckTest {
                 name: bypass
                 guarantee: exactly-once
                 timings: {takeoverTimeout: 2s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 3s}
-                host: {command: [bash, -c, "exec 9<>/dev/tcp/127.0.0.1/$(cat port); exec python3 engine.py host"]}
+                host: {command: [bash, -c, "exec 9<>/dev/tcp/127.0.0.1/$(cat $EFFECTCERT_DATA_DIRECTORY/../*store/port); exec python3 engine.py host"]}
                 services:
-                  - {name: store, command: [bash, -c, "printenv EFFECTCERT_PORT >port; exec python3 engine.py store"], claimLink: true}
+                  - {name: store, command: [bash, -c, "printenv EFFECTCERT_PORT >$EFFECTCERT_DATA_DIRECTORY/port; exec python3 engine.py store"], claimLink: true}
                 """);
 
         assertThat(runFailingCheck("engine.yaml")).contains("FAILED   links", "host 0 bypasses the link proxy");
     }
 
-    private String runFailingCheck(String engine) throws Exception {
+    void shouldFindAnUnlistedFileUnlessUnconfined() throws Exception {
+        Files.writeString(directory.resolve("unlisted.txt"), "unlisted content");
+        writeManifest("cat unlisted.txt");
+
+        assertThat(runFailingCheck("engine.yaml")).contains("unlisted.txt: No such file", "--no-sandbox");
+        assertThat(runFailingCheck("engine.yaml", "--no-sandbox")).contains("unlisted content");
+    }
+
+    @Test
+    void shouldLetAnotherUserReachTheDataDirectoryIfUnconfined() throws Exception {
+        writeManifest("cd $EFFECTCERT_DATA_DIRECTORY; echo searchable: $(find . .. ../.. -maxdepth 0 -perm -o+x)");
+
+        assertThat(runFailingCheck("engine.yaml", "--no-sandbox")).contains("searchable: . .. ../..");
+    }
+
+    private void writeManifest(String hostScript) throws Exception {
+        Files.writeString(directory.resolve("engine.yaml"), """
+                name: broken
+                guarantee: exactly-once
+                files: [engine.yaml]
+                timings: {recoveryDeadline: 5s, ackTimeout: 1s, redeliveryHorizon: 3s}
+                host: {command: [sh, -c, "%s"]}
+                """.formatted(hostScript));
+    }
+
+    private String runFailingCheck(String... arguments) throws Exception {
         // A failed check keeps its temporary directory.
-        List<String> command = List.of(
+        List<String> command = new ArrayList<>(List.of(
                 "env",
                 "EFFECTCERT_JAVA_OPTIONS=-Djava.io.tmpdir=" + directory,
                 CommandProcess.LAUNCHER.toString(),
-                "check",
-                engine);
+                "check"));
+        command.addAll(List.of(arguments));
         try (CommandProcess check = new CommandProcess(directory, command)) {
             check.assertExitCode(1);
             return check.readStdout();

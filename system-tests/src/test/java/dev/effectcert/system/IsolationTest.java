@@ -142,6 +142,29 @@ class IsolationTest {
         }
     }
 
+    @Test
+    void shouldBlameTheLabIfASandboxCannotSetItsLimits() throws Exception {
+        Path manifest = createServiceBuild("exiting", List.of("false"));
+        try (DaemonLab lab = new DaemonLab(directory, "isolation: {threads: 10000}")) {
+            CoordinatorContext context = lab.acquireContext();
+            Verdict control =
+                    startRun(lab.createExecution(context, "control", manifest)).get();
+            assertThat(control.outcome()).as(control.summary()).isEqualTo(Outcome.BLOCKED);
+            for (ProcessHandle process : lab.listProcesses()) {
+                new ProcessBuilder("prlimit", "--nproc=19999", "--pid=" + process.pid())
+                        .start()
+                        .waitFor();
+            }
+
+            Verdict verdict =
+                    startRun(lab.createExecution(context, "limited", manifest)).get();
+
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.RUNNER_BLOCKED);
+            assertThat(verdict.getResult(Requirement.EVIDENCE_COMPLETE).findings())
+                    .anyMatch(finding -> finding.message().contains("NPROC"));
+        }
+    }
+
     @Tag("adapters")
     @Test
     void shouldPassAnEngineOnPostgresInTheSandbox() throws Exception {

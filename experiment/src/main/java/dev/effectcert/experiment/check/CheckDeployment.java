@@ -34,14 +34,21 @@ import org.jspecify.annotations.Nullable;
 final class CheckDeployment implements AutoCloseable {
     static final List<Integer> HOSTS = List.of(0, 1);
 
-    private final Vertx vertx = VertxRuntime.createVertx(1);
+    private final Vertx vertx;
     private final Credentials credentials = Credentials.generateRandom();
     private final RunContext context;
     private final Deployment deployment;
     private final LinkProxy proxy;
     private volatile @Nullable Throwable taskFailure;
 
-    CheckDeployment(Manifest manifest, Path buildDirectory, RunDirectory directory, CheckHooks hooks, EventLog log) {
+    CheckDeployment(
+            Manifest manifest,
+            Path buildDirectory,
+            RunDirectory directory,
+            Sandbox sandbox,
+            CheckHooks hooks,
+            EventLog log) {
+        vertx = VertxRuntime.createVertx(1, sandbox.getNetwork());
         RunDescription run = new RunDescription("check", "", "", 0, manifest, Profiles.load(Profiles.QUICK), 1, 1, 1);
         Plan plan = run.createPlan();
         RunShare share = new RunShare(
@@ -50,8 +57,9 @@ final class CheckDeployment implements AutoCloseable {
                 new GatewayConfig(run, plan, 0, share.stepTokens(), List.of(List.of()), credentials),
                 hooks,
                 (eventLoop, _) -> log.openWriter(eventLoop));
+        gateway.listenInNetwork(sandbox.getNetwork());
         context = new RunContext(share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx);
-        deployment = context.createMainDeployment(directory, Sandbox.UNCONFINED);
+        deployment = context.createMainDeployment(directory, sandbox);
         proxy = context.openProxy(deployment, new JsonClient(vertx, credentials), Duration.ZERO);
     }
 

@@ -7,6 +7,8 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.supervisor.engine.EngineStartException;
 import dev.effectcert.supervisor.engine.RunDirectory;
+import dev.effectcert.supervisor.sandbox.Isolation;
+import dev.effectcert.supervisor.sandbox.Sandbox;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Objects;
@@ -37,13 +39,17 @@ public final class ContractCheck {
      *
      * @throws dev.effectcert.protocol.InvalidInputException if {@code manifestFile} is missing or invalid
      */
-    public static boolean checkEngine(Path manifestFile, RunDirectory directory, Consumer<PartResult> listener) {
+    public static boolean checkEngine(
+            Path manifestFile, RunDirectory directory, Isolation isolation, Consumer<PartResult> listener) {
         Manifest manifest = Manifests.load(manifestFile);
         Path buildDirectory =
                 Objects.requireNonNull(manifestFile.toAbsolutePath().getParent());
         EventLog log = new EventLog();
         CheckHooks hooks = new CheckHooks();
-        try (CheckDeployment deployment = new CheckDeployment(manifest, buildDirectory, directory, hooks, log)) {
+        try (Sandbox sandbox =
+                        directory.openSandbox(isolation, buildDirectory, manifest, CheckDeployment.HOSTS.size());
+                CheckDeployment deployment =
+                        new CheckDeployment(manifest, buildDirectory, directory, sandbox, hooks, log)) {
             listener.accept(new PartResult("manifest", State.OK, ""));
             return new ContractCheck(log, hooks, deployment, listener).runParts();
         }

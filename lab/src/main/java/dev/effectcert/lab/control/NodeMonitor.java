@@ -14,7 +14,6 @@ import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.protocol.Json;
-import dev.effectcert.supervisor.sandbox.IsolationConfig;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
@@ -27,10 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,12 +72,7 @@ final class NodeMonitor implements AutoCloseable {
             NodeHealth.AgentDetails details = health.agent();
             if (health.healthy() && details != null) {
                 agents.add(new AgentPool.Agent(
-                        node.name(),
-                        node.address(),
-                        details.coreCount(),
-                        details.capacity(),
-                        sumUsage(node),
-                        listExclusiveTeams(node.address())));
+                        node.name(), node.address(), details.coreCount(), details.capacity(), sumUsage(node)));
             }
         }
         return new AgentPool(agents);
@@ -129,19 +120,6 @@ final class NodeMonitor implements AutoCloseable {
                 .distinct()
                 .flatMap(runId -> store.findRun(runId).stream())
                 .filter(run -> run.countHostsOn(agent.name()) > 0);
-    }
-
-    /** A lab without isolation trusts its builds, so its teams share machines. */
-    private Set<String> listExclusiveTeams(Address agent) {
-        if (!Objects.requireNonNullElse(config.isolation(), IsolationConfig.DEFAULT)
-                .enablesSandbox()) {
-            return Set.of();
-        }
-        return config.agents().stream()
-                .filter(node -> node.address().host().equalsIgnoreCase(agent.host()))
-                .flatMap(this::listRunsOn)
-                .map(RunRecord::getTeam)
-                .collect(Collectors.toSet());
     }
 
     private Capacity sumUsage(NodeConfig agent) {

@@ -10,14 +10,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The capacity of the healthy agents. Immutable. */
 public record AgentPool(List<Agent> agents) {
-    /** {@code exclusiveTeams} have runs on the agent's machine, whose loopback ports no other team may reach. */
-    public record Agent(
-            String name, Address address, int coreCount, Capacity total, Capacity used, Set<String> exclusiveTeams) {
+    public record Agent(String name, Address address, int coreCount, Capacity total, Capacity used) {
         Capacity getFree() {
             return total.minus(used);
         }
@@ -27,7 +24,6 @@ public record AgentPool(List<Agent> agents) {
     public Optional<Allocation> allocateRun(RunSpec spec) {
         List<Agent> candidates = agents.stream()
                 .filter(agent -> agent.getFree().runs() > 0)
-                .filter(agent -> Set.of(spec.submission().team()).containsAll(agent.exclusiveTeams))
                 .sorted(Comparator.comparingInt((Agent agent) -> agent.getFree().hosts())
                         .reversed())
                 .toList();
@@ -40,8 +36,7 @@ public record AgentPool(List<Agent> agents) {
 
     public boolean fitsWhenIdle(RunSpec spec) {
         List<Agent> idleAgents = agents.stream()
-                .map(agent ->
-                        new Agent(agent.name, agent.address, agent.coreCount, agent.total, Capacity.ZERO, Set.of()))
+                .map(agent -> new Agent(agent.name, agent.address, agent.coreCount, agent.total, Capacity.ZERO))
                 .toList();
         return new AgentPool(idleAgents).allocateRun(spec).isPresent();
     }

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
@@ -71,16 +70,6 @@ class FairQueueTest {
                 .containsExactly("large=24", "medium=16");
     }
 
-    @Test
-    void shouldKeepTeamsOnDifferentMachines() {
-        queueRun("a1", 1);
-        queueRun("b1", 1);
-        AgentPool pool = new AgentPool(List.of(createAgent("agent", 32, new Capacity(8, 1), "a")));
-        assertThat(pool.allocateRun(runs.getFirst().spec())).isPresent();
-        assertThat(pool.allocateRun(runs.getLast().spec())).isEmpty();
-        assertThat(pool.fitsWhenIdle(runs.getLast().spec())).isTrue();
-    }
-
     /** The first letter of {@code runId} is the team. */
     private void queueRun(String runId, int groupCount) {
         Submission submission =
@@ -117,7 +106,7 @@ class FairQueueTest {
         return Instant.ofEpochSecond(clockSeconds++);
     }
 
-    private static AgentPool.Agent createAgent(String name, int maxHosts, Capacity used, String... teams) {
-        return new AgentPool.Agent(name, Address.ofLoopback(1), 8, new Capacity(maxHosts, 4), used, Set.of(teams));
+    private static AgentPool.Agent createAgent(String name, int maxHosts, Capacity used) {
+        return new AgentPool.Agent(name, Address.ofLoopback(1), 8, new Capacity(maxHosts, 4), used);
     }
 }

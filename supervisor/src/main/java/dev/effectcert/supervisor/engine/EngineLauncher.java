@@ -44,11 +44,9 @@ public final class EngineLauncher implements AutoCloseable {
     /** Blocks while the build's images are unpacked, which must not count towards a {@code startTimeout}. */
     void awaitImages() {
         try {
-            sandbox.mountImages();
+            sandbox.awaitPreparation();
         } catch (InvalidInputException e) {
             throw new EngineStartException(String.valueOf(e.getMessage()));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
         }
     }
 
@@ -69,7 +67,10 @@ public final class EngineLauncher implements AutoCloseable {
     }
 
     void recordPrograms(Incarnation incarnation) {
-        runDirectory.getPrograms().recordPrograms(incarnation.getCommand(), incarnation.getProcess(), buildDirectory);
+        runDirectory
+                .getPrograms()
+                .recordPrograms(
+                        incarnation.getCommand(), () -> listEngineProcesses(incarnation.getProcess()), buildDirectory);
     }
 
     /** The message quotes the command before expansion, because an expanded one can hold the gateway token. */
@@ -91,6 +92,14 @@ public final class EngineLauncher implements AutoCloseable {
         }
     }
 
+    /** In a sandbox, the leader of {@code group} is the agent's own shell. */
+    private List<Path> listEngineProcesses(ProcessGroup group) {
+        return group.listProcessDirectories().stream()
+                .filter(directory ->
+                        sandbox.equals(Sandbox.UNCONFINED) || !directory.endsWith(Long.toString(group.getPid())))
+                .toList();
+    }
+
     private ProcessSpec createSpec(EngineCommand command) throws IOException {
         String name = command.processName();
         Path dataDirectory = runDirectory.createDataDirectory(name);
@@ -102,7 +111,7 @@ public final class EngineLauncher implements AutoCloseable {
                 EnvironmentVariables.JAVA,
                 Path.of(System.getProperty("java.home"), "bin", "java").toString());
         variables.put(EnvironmentVariables.HOST_COUNT, Integer.toString(hostCount));
-        Map<String, String> environment = sandbox.createBaseEnvironment();
+        Map<String, String> environment = sandbox.createBaseEnvironment(command.image());
         command.environment().forEach((key, value) -> environment.put(key, Placeholders.expandText(value, variables)));
         environment.putAll(variables);
         List<String> arguments = command.command().stream()
@@ -110,6 +119,6 @@ public final class EngineLauncher implements AutoCloseable {
                 .toList();
         ProcessSpec spec = new ProcessSpec(
                 arguments, environment, buildDirectory, runDirectory.getOutputFile(name), MAX_OUTPUT_BYTES);
-        return sandbox.confineProcess(spec, List.of(dataDirectory, logDirectory));
+        return sandbox.confineProcess(spec, command.image(), List.of(dataDirectory, logDirectory));
     }
 }

@@ -2,14 +2,15 @@ package dev.effectcert.supervisor.engine;
 
 import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
 import dev.effectcert.protocol.Sha256;
-import dev.effectcert.supervisor.process.ProcessGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Identifies the programs of one run on this agent, since the build digest covers no interpreter or server that the
@@ -26,13 +27,14 @@ public final class ProgramLog {
         this.listener = listener;
     }
 
-    /** Inspects {@code process} if it is the first of its command in the manifest. */
-    void recordPrograms(EngineCommand command, ProcessGroup process, Path buildDirectory) {
-        if (!inspectedCommands.add(
-                new EngineCommand("", command.image(), command.command(), command.environment(), Map.of()))) {
+    /** Inspects the first process of each command of the manifest, unless it has an image, which the build digest covers. */
+    void recordPrograms(EngineCommand command, Supplier<List<Path>> processDirectories, Path buildDirectory) {
+        if (command.image() != null
+                || !inspectedCommands.add(
+                        new EngineCommand("", null, command.command(), command.environment(), Map.of()))) {
             return;
         }
-        for (Path processDirectory : process.listProcessDirectories()) {
+        for (Path processDirectory : processDirectories.get()) {
             // This link opens the file even from another mount namespace.
             Path link = processDirectory.resolve("exe");
             try {

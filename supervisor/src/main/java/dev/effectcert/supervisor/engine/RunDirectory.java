@@ -44,7 +44,8 @@ public final class RunDirectory implements AutoCloseable {
     public RunDirectory(Path root) {
         try {
             this.root = Files.createDirectories(root).toRealPath();
-            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+            // An unconfined service that drops root must reach its data directory.
+            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx--x--x"));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create " + root, e);
         }
@@ -56,8 +57,14 @@ public final class RunDirectory implements AutoCloseable {
     /** Opens a sandbox that contains {@code buildDirectory} and this run's data and log directories. */
     public Sandbox openSandbox(Isolation isolation, Path buildDirectory, Manifest manifest, int hostCount) {
         try {
-            return isolation.openSandbox(
-                    new SandboxPaths(buildDirectory, data, logs, createDirectory(root.resolve("sandbox"))), hostCount);
+            Sandbox sandbox = isolation.openSandbox(
+                    new SandboxPaths(buildDirectory, data, logs, createDirectory(root.resolve("sandbox"))),
+                    manifest.listImages(),
+                    hostCount);
+            if (!sandbox.equals(Sandbox.UNCONFINED)) {
+                Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+            }
+            return sandbox;
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }

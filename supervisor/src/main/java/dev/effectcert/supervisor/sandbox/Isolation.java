@@ -2,22 +2,20 @@ package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.config.FieldChecks;
-import dev.effectcert.supervisor.process.ProcessGroup;
-import dev.effectcert.supervisor.process.ProcessSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the sandboxes of an agent. Immutable. */
 public final class Isolation {
-    public static final Isolation DISABLED = new Isolation(IsolationConfig.DISABLED, List.of());
+    public static final Isolation DISABLED = new Isolation(IsolationConfig.DISABLED, List.of(), 0);
     static final FieldChecks CONFIG_CHECKS = new FieldChecks("lab config");
 
     private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
@@ -27,18 +25,27 @@ public final class Isolation {
     private static final String ETC_GLOB = "{alternatives,hosts,java*,ld.so.cache,locale.alias,localtime,nsswitch.conf,"
             + "os-release,protocols,python3*,services}";
 
-    private static final int PROBE_TIMEOUT_SECONDS = 60;
+    private static final Pattern THREAD_LIMIT = Pattern.compile("Max processes +\\w+ +(\\d+)");
     private static final String REQUIREMENTS = """
             Isolation needs bash, coreutils 8.30 or later, and util-linux 2.38 or later (Debian: apt-get install util-linux mount).
-            A root agent needs CAP_SYS_ADMIN and a world-readable JDK. Any other agent needs unprivileged user namespaces:
+            A root agent needs CAP_SYS_ADMIN, CAP_NET_ADMIN and a world-readable JDK. Any other agent needs unprivileged user namespaces:
             sysctl user.max_user_namespaces above 0 and, where they exist, kernel.unprivileged_userns_clone=1 and
             kernel.apparmor_restrict_unprivileged_userns=0.
             To run trusted builds unconfined instead, set "isolation: {enabled: false}" in the lab config.""";
 
     private final IsolationConfig config;
     private final List<Path> readOnlyPaths;
+    private final long machineThreads;
 
-    private Isolation(IsolationConfig config, List<Path> readOnlyPaths) {
+    /** This machine cannot run a sandbox. */
+    public static final class UnsupportedMachineException extends InvalidInputException {
+        UnsupportedMachineException(IOException cause) {
+            super("this agent cannot isolate builds: " + cause.getMessage() + "\n" + REQUIREMENTS, cause);
+        }
+    }
+
+    private Isolation(IsolationConfig config, List<Path> readOnlyPaths, long machineThreads) {
+        this.machineThreads = machineThreads;
         this.config = config;
         this.readOnlyPaths = readOnlyPaths;
     }
@@ -56,7 +63,7 @@ public final class Isolation {
         if (!settings.enablesSandbox()) {
             return DISABLED;
         }
-        Isolation isolation = new Isolation(settings, listReadOnlyPaths(settings));
+        Isolation isolation = createEnabled(settings);
         isolation.requireHidden(dataDirectory);
         for (Path privatePath : privatePaths) {
             isolation.requireHidden(privatePath);
@@ -66,19 +73,25 @@ public final class Isolation {
         try {
             isolation.runProbe(directory);
         } catch (IOException e) {
-            throw new InvalidInputException(
-                    "this agent cannot isolate builds: " + e.getMessage() + "\n" + REQUIREMENTS, e);
+            throw new UnsupportedMachineException(e);
         } finally {
             PathUtils.deleteDirectory(directory);
         }
         return isolation;
     }
 
-    /** Opens the sandbox of a run that has {@code hostCount} hosts on this agent. */
-    public Sandbox openSandbox(SandboxPaths paths, int hostCount) throws IOException {
-        return config.enablesSandbox()
-                ? new NamespaceSandbox(paths, readOnlyPaths, config.resolveLimits(hostCount))
-                : Sandbox.UNCONFINED;
+    /** Opens the sandbox of a run that has {@code hostCount} hosts on this agent. Images need namespaces, even if isolation is disabled. */
+    public Sandbox openSandbox(SandboxPaths paths, List<String> images, int hostCount) throws IOException {
+        if (config.enablesSandbox()) {
+            return openNamespaces(paths, images, hostCount);
+        }
+        return images.isEmpty()
+                ? Sandbox.UNCONFINED
+                : createEnabled(IsolationConfig.DEFAULT).openNamespaces(paths, images, hostCount);
+    }
+
+    private static Isolation createEnabled(IsolationConfig config) throws IOException {
+        return new Isolation(config, listReadOnlyPaths(config), readThreadLimit());
     }
 
     private static List<Path> listReadOnlyPaths(IsolationConfig config) throws IOException {
@@ -115,17 +128,19 @@ public final class Isolation {
                 Files.createDirectory(directory.resolve("data")),
                 Files.createDirectory(directory.resolve("logs")),
                 Files.createDirectory(directory.resolve("scratch")));
-        Path output = directory.resolve("output");
-        ProcessSpec spec = new ProcessSpec(List.of("bin/java", "-version"), Map.of(), JAVA_HOME, output, 4096);
-        try (Sandbox sandbox = openSandbox(paths, 1);
-                ProcessGroup probe = ProcessGroup.start(sandbox.confineProcess(spec, List.of()))) {
-            if (probe.onExit()
-                            .completeOnTimeout(-1, PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                            .join()
-                    != 0) {
-                throw new IOException("java -version failed in a sandbox: "
-                        + Files.readString(output).strip());
-            }
+        try (NamespaceSandbox sandbox = openNamespaces(paths, List.of(), 1)) {
+            sandbox.runTrial(
+                    List.of(JAVA_HOME.resolve("bin/java").toString(), "-version"), directory.resolve("output"));
         }
+    }
+
+    private NamespaceSandbox openNamespaces(SandboxPaths paths, List<String> images, int hostCount) throws IOException {
+        return new NamespaceSandbox(paths, readOnlyPaths, images, config.resolveLimits(hostCount, machineThreads));
+    }
+
+    /** Returns the hard RLIMIT_NPROC, which an unprivileged process cannot raise. */
+    private static long readThreadLimit() throws IOException {
+        Matcher limit = THREAD_LIMIT.matcher(Files.readString(Path.of("/proc/self/limits")));
+        return limit.find() ? Long.parseLong(limit.group(1)) : Long.MAX_VALUE;
     }
 }

@@ -27,7 +27,11 @@ public record IsolationConfig(
     public static final IsolationConfig DISABLED =
             new IsolationConfig(false, null, null, null, null, null, null, null, null);
 
-    public boolean enablesSandbox() {
+    public static IsolationConfig ofReadOnlyPaths(List<String> paths) {
+        return new IsolationConfig(true, null, null, null, null, null, null, null, paths);
+    }
+
+    boolean enablesSandbox() {
         return Objects.requireNonNullElse(enabled, true);
     }
 
@@ -38,13 +42,20 @@ public record IsolationConfig(
                 .toList();
     }
 
-    /** Returns the limits of a run that has {@code hostCount} hosts on this agent. */
-    ResourceLimits resolveLimits(int hostCount) {
+    /** Returns the limits of a run that has {@code hostCount} hosts on this agent, whose hard RLIMIT_NPROC is {@code machineThreads}. */
+    ResourceLimits resolveLimits(int hostCount, long machineThreads) {
+        // The kernel's limit stays above the monitored one, so that the verdict can name the cause.
+        int threadLimit = resolveLimit("threads", threads, (int) Math.min(4096 + 256 * hostCount, machineThreads / 2));
+        Isolation.CONFIG_CHECKS.require(
+                threadLimit < machineThreads,
+                "isolation.threads",
+                "must be below the agent's hard limit on processes (ulimit -Hu), which is " + machineThreads);
         return new ResourceLimits(
                 resolveLimit("memoryMib", memoryMib, 4096 + 512 * hostCount),
                 resolveLimit("logMib", logMib, 256 + 16 * hostCount),
                 resolveLimit("dataMib", dataMib, 8192 + 64 * hostCount),
-                resolveLimit("threads", threads, 4096 + 256 * hostCount),
+                threadLimit,
+                Math.min(2L * threadLimit, machineThreads),
                 resolveLimit("openFiles", openFiles, 8192 + 2048 * hostCount),
                 new TrafficLimits(
                         resolveLimit("requestsPerSecond", requestsPerSecond, 5000 + 100 * hostCount),

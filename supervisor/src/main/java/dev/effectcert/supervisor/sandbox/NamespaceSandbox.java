@@ -1,8 +1,12 @@
 package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.supervisor.sandbox.Namespaces.Mount;
+import dev.effectcert.supervisor.sandbox.network.NamespaceNetwork;
+import dev.effectcert.transport.Network;
 import dev.effectcert.transport.TrafficLimits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,8 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A sandbox of Linux namespaces, which all processes of the run share. Thread-safe. */
 final class NamespaceSandbox implements Sandbox {
@@ -24,16 +33,24 @@ final class NamespaceSandbox implements Sandbox {
      */
     private static final String FORK_SCRIPT = "trap : TERM; \"$@\"; exit $?";
 
+    private static final int TRIAL_TIMEOUT_SECONDS = 60;
+    private static final int MAX_TRIAL_LOG_BYTES = 4096;
+
     private final ResourceLimits limits;
     private final Namespaces namespaces;
+    private final NamespaceNetwork network;
+    private final ImageRoots images;
     private final ResourceMonitor monitor;
+    private final FutureTask<Boolean> preparation;
+    private volatile Consumer<RuntimeException> failureHandler = _ -> {};
 
-    NamespaceSandbox(SandboxPaths paths, List<Path> readOnlyPaths, ResourceLimits limits) throws IOException {
+    NamespaceSandbox(SandboxPaths paths, List<Path> readOnlyPaths, List<String> imageNames, ResourceLimits limits)
+            throws IOException {
         this.limits = limits;
         List<Mount> mounts = new ArrayList<>();
         // These come first, because any other path may lie below them. They are on disk, so that dataMib covers them.
-        for (Path target : List.of(Path.of("/tmp"), Path.of("/dev/shm"))) {
-            Path source = Files.createDirectory(paths.scratch().resolve(target.getFileName()));
+        for (Path target : SandboxPaths.TEMPORARY_DIRECTORIES) {
+            Path source = Files.createDirectory(paths.locateTemporaryDirectory(target));
             Files.setPosixFilePermissions(source, PosixFilePermissions.fromString("rwxrwxrwx"));
             mounts.add(new Mount(source, target, true));
         }
@@ -43,12 +60,70 @@ final class NamespaceSandbox implements Sandbox {
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
             mounts.add(new Mount(directory, directory, true));
         }
+        images = new ImageRoots(paths);
+        mounts.add(images.getMount());
         namespaces = new Namespaces(Files.createDirectory(paths.scratch().resolve("root")), mounts);
         monitor = new ResourceMonitor(limits, paths, new ProcessUsage(namespaces.getProcDirectory()));
+        try {
+            network = new NamespaceNetwork(
+                    namespaces.createNetworkEntryCommand(), failure -> failureHandler.accept(failure));
+        } catch (IOException e) {
+            namespaces.close();
+            throw e;
+        }
+        preparation = new FutureTask<>(() -> {
+            // A later failure of the programs that enter the sandbox would look like one of the engine.
+            List<String> command = new ArrayList<>(
+                    imageNames.isEmpty() ? List.of() : ImageRoots.createChrootCommand(Path.of("/"), "/"));
+            command.add("true");
+            runTrial(command, paths.scratch().resolve("trial.log"));
+            for (String name : imageNames) {
+                images.mountImage(name, namespaces, (long) limits.dataMib() << 20);
+            }
+            return true;
+        });
     }
 
     @Override
-    public ProcessSpec confineProcess(ProcessSpec spec, List<Path> directories) throws IOException {
+    public void awaitPreparation() {
+        // Hashing an image would occupy the carrier of a virtual thread.
+        if (!preparation.isDone()) {
+            Thread.ofPlatform().daemon().name("sandbox-preparation").start(preparation);
+        }
+        try {
+            preparation.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("interrupted while the sandbox was prepared");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof InvalidInputException invalidImage
+                    ? invalidImage
+                    : new IllegalStateException(e.getMessage(), e);
+        }
+    }
+
+    /** Runs {@code command} as an engine's process would be, and throws unless it exits 0. */
+    void runTrial(List<String> command, Path logFile) throws IOException {
+        ProcessSpec spec = new ProcessSpec(command, Map.of(), Path.of("/"), logFile, MAX_TRIAL_LOG_BYTES);
+        try (ProcessGroup trial = ProcessGroup.start(confineProcess(spec, null, List.of()))) {
+            if (trial.onExit()
+                            .completeOnTimeout(-1, TRIAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                            .join()
+                    != 0) {
+                throw new IOException("the sandbox cannot run \"" + String.join(" ", command) + "\": "
+                        + Files.readString(logFile).strip());
+            }
+        }
+    }
+
+    @Override
+    public Network getNetwork() {
+        return network;
+    }
+
+    @Override
+    public ProcessSpec confineProcess(ProcessSpec spec, @Nullable String image, List<Path> directories)
+            throws IOException {
         if (!namespaces.isAlive()) {
             throw new IOException("the sandbox's init process has exited");
         }
@@ -63,12 +138,18 @@ final class NamespaceSandbox implements Sandbox {
                 .forEach((name, value) -> environment.put("ASSIGNMENT_" + environment.size(), name + "=" + value));
         List<String> command = new ArrayList<>(namespaces.createEntryCommand());
         // This bounds a fork bomb between two measurements. The monitor reports the lower, configured limit.
-        command.addAll(List.of("prlimit", "--core=0", "--nproc=" + 2L * limits.threads(), "--"));
+        command.addAll(List.of("prlimit", "--core=0", "--nproc=" + limits.kernelThreads(), "--"));
         command.addAll(List.of("sh", "-c", FORK_SCRIPT, "effectcert-sandbox"));
-        command.addAll(
-                List.of("env", "--chdir=" + spec.workingDirectory(), "-S", formatEnvArguments(environment.keySet())));
+        command.addAll(List.of(
+                "env",
+                "--chdir=" + (image == null ? spec.workingDirectory() : "/"),
+                "-S",
+                formatEnvArguments(environment.keySet())));
         // If the machine runs out of memory, the kernel kills an engine's process before one of the lab.
         command.addAll(List.of("/usr/bin/choom", "-n", "1000", "--"));
+        if (image != null) {
+            command.addAll(images.createEntryCommand(image));
+        }
         command.addAll(spec.command());
         environment.put("PATH", Namespaces.TOOL_PATH);
         return new ProcessSpec(command, environment, Path.of("/"), spec.logFile(), spec.maxLogBytes());
@@ -81,6 +162,7 @@ final class NamespaceSandbox implements Sandbox {
 
     @Override
     public void startMonitor(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {
+        this.failureHandler = failureHandler;
         monitor.startPolling(limitHandler, failureHandler);
     }
 
@@ -90,8 +172,11 @@ final class NamespaceSandbox implements Sandbox {
     }
 
     @Override
-    public Map<String, String> createBaseEnvironment() {
+    public Map<String, String> createBaseEnvironment(@Nullable String image) {
         Map<String, String> environment = ProcessSpec.createBaseEnvironment();
+        if (image != null) {
+            environment.putAll(images.getEnvironment(image));
+        }
         environment.putAll(Map.of("HOME", "/tmp", "TMPDIR", "/tmp", "USER", "engine", "LOGNAME", "engine"));
         return environment;
     }
@@ -99,7 +184,9 @@ final class NamespaceSandbox implements Sandbox {
     @Override
     public void close() {
         monitor.stopPolling();
+        preparation.cancel(true);
         namespaces.close();
+        network.close();
     }
 
     private static String formatEnvArguments(Set<String> variables) {

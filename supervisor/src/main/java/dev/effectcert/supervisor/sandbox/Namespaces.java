@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.IOUtils;
 
 /**
- * The mount, PID and IPC namespaces of one sandbox, and its user. Their init process exits when the pipe from this JVM
+ * The mount, PID, IPC and network namespaces of one sandbox, and its user. Their init process exits when the pipe from this JVM
  * closes, however the JVM exits. Thread-safe.
  *
  * <p>A root agent runs the engine under an unused user id, because a user namespace that maps root would still own
@@ -31,6 +31,7 @@ final class Namespaces implements AutoCloseable {
     private static final int USER_ID_COUNT = 600;
     private static final AtomicInteger USER_COUNTER =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(USER_ID_COUNT));
+    private static final Path EPHEMERAL_PORTS_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int EXIT_TIMEOUT_SECONDS = 5;
 
     private final int userId = FIRST_USER_ID + Math.floorMod(USER_COUNTER.getAndIncrement(), USER_ID_COUNT);
@@ -45,7 +46,8 @@ final class Namespaces implements AutoCloseable {
         builder.environment().clear();
         builder.environment().put("PATH", TOOL_PATH);
         unshare = builder.start();
-        init = awaitInit(unshare);
+        awaitInit();
+        init = unshare.children().findFirst().orElseThrow(() -> new IOException("the sandbox's init process exited"));
         ProcessTable.addAdopter(init);
     }
 
@@ -56,6 +58,25 @@ final class Namespaces implements AutoCloseable {
 
     boolean isAlive() {
         return init.isAlive();
+    }
+
+    int getUserId() {
+        return userId;
+    }
+
+    /** Mounts one path of the sandbox on another, with the same access. */
+    synchronized void bindPath(Path source, Path target) throws IOException {
+        unshare.outputWriter(StandardCharsets.UTF_8)
+                .append(source + "\0" + target + "\0")
+                .flush();
+        awaitInit();
+    }
+
+    /** Returns the prefix that runs a command of the agent in the network namespace, where no engine process can see it. */
+    List<String> createNetworkEntryCommand() {
+        return List.of("env PATH=%s setsid nsenter --target=%d --net%s --"
+                .formatted(TOOL_PATH, init.pid(), IS_ROOT ? "" : " --user --preserve-credentials")
+                .split(" "));
     }
 
     void grantOwnership(Path directory) throws IOException {
@@ -70,9 +91,10 @@ final class Namespaces implements AutoCloseable {
      */
     List<String> createEntryCommand() {
         String entry = IS_ROOT ? "--setuid=%d --setgid=%d".formatted(userId, userId) : "--user --preserve-credentials";
-        return List.of("nsenter --target=%d --mount --pid --ipc --no-fork %s setpriv --no-new-privs --inh-caps=-all --"
-                .formatted(init.pid(), entry)
-                .split(" "));
+        return List.of(
+                "nsenter --target=%d --mount --pid --ipc --net --no-fork %s setpriv --no-new-privs --inh-caps=-all --"
+                        .formatted(init.pid(), entry)
+                        .split(" "));
     }
 
     @Override
@@ -88,14 +110,20 @@ final class Namespaces implements AutoCloseable {
 
     private List<String> createInitCommand(Path mountPoint, List<Mount> mounts) throws IOException {
         List<String> command =
-                new ArrayList<>(List.of("setsid", "unshare", "--mount", "--pid", "--ipc", "--kill-child"));
+                new ArrayList<>(List.of("setsid", "unshare", "--mount", "--pid", "--ipc", "--net", "--kill-child"));
         if (!IS_ROOT) {
             command.addAll(List.of("--map-user=" + userId, "--map-group=" + userId, "--keep-caps"));
         }
         String script =
                 IOUtils.resourceToString("/dev/effectcert/supervisor/sandbox/init.bash", StandardCharsets.UTF_8);
-        command.addAll(
-                List.of("bash", "-c", script, "effectcert-sandbox", mountPoint.toString(), Integer.toString(userId)));
+        command.addAll(List.of(
+                "bash",
+                "-c",
+                script,
+                "effectcert-sandbox",
+                mountPoint.toString(),
+                Integer.toString(userId),
+                Files.readAllLines(EPHEMERAL_PORTS_FILE).getFirst()));
         for (Mount mount : mounts) {
             command.addAll(List.of(
                     mount.writable() ? "rw" : "ro",
@@ -105,17 +133,14 @@ final class Namespaces implements AutoCloseable {
         return command;
     }
 
-    private static ProcessHandle awaitInit(Process unshare) throws IOException {
+    private void awaitInit() throws IOException {
         List<String> errors = new ArrayList<>();
-        try (BufferedReader output = unshare.inputReader(StandardCharsets.UTF_8)) {
-            for (String line = output.readLine(); line != null; line = output.readLine()) {
-                if (line.equals("ready")) {
-                    return unshare.children()
-                            .findFirst()
-                            .orElseThrow(() -> new IOException("the sandbox's init process exited"));
-                }
-                errors.add(line);
+        BufferedReader output = unshare.inputReader(StandardCharsets.UTF_8);
+        for (String line = output.readLine(); line != null; line = output.readLine()) {
+            if (line.equals("ready")) {
+                return;
             }
+            errors.add(line);
         }
         unshare.destroyForcibly();
         throw new IOException("cannot create a sandbox: " + String.join("; ", errors));

@@ -42,7 +42,7 @@ final class ResourceMonitor {
                         "dataMib",
                         limits.dataMib(),
                         LONG_INTERVAL_MS,
-                        () -> DiskUsage.measureMib(List.of(paths.data(), paths.scratch()), limits.dataMib())));
+                        () -> DiskUsage.measureMib(paths.listDataDirectories(), limits.dataMib())));
     }
 
     void startPolling(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {

@@ -9,18 +9,20 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The environment of one run's hosts and services on this agent. The default methods confine nothing. Thread-safe. */
 public interface Sandbox extends AutoCloseable {
     Sandbox UNCONFINED = new Sandbox() {};
 
-    /** Returns a spec that runs the command of {@code spec} in the sandbox, with write access to {@code directories}. */
-    default ProcessSpec confineProcess(ProcessSpec spec, List<Path> directories) throws IOException {
+    /** Returns a spec that runs the command of {@code spec} in the sandbox, and in {@code image} unless that is null, with write access to {@code directories}. */
+    default ProcessSpec confineProcess(ProcessSpec spec, @Nullable String image, List<Path> directories)
+            throws IOException {
         return spec;
     }
 
     /** Returns a mutable map of the general variables, such as PATH and HOME. */
-    default Map<String, String> createBaseEnvironment() {
+    default Map<String, String> createBaseEnvironment(@Nullable String image) {
         return ProcessSpec.createBaseEnvironment();
     }
 
@@ -30,11 +32,11 @@ public interface Sandbox extends AutoCloseable {
     }
 
     /**
-     * Unpacks and mounts the manifest's images, on the first call.
+     * Blocks until a trial command has run and the images are mounted, which the first call starts.
      *
      * @throws dev.effectcert.protocol.InvalidInputException if an image is malformed
      */
-    default void mountImages() throws IOException {}
+    default void awaitPreparation() {}
 
     default TrafficLimits getTrafficLimits() {
         return TrafficLimits.UNLIMITED;

@@ -28,11 +28,11 @@ class SandboxBenchmark {
                 Files.createDirectory(root.resolve("data")),
                 Files.createDirectory(root.resolve("logs")),
                 Files.createDirectory(root.resolve("scratch")));
-        try (Sandbox sandbox = isolation.openSandbox(paths, 200)) {
+        try (Sandbox sandbox = isolation.openSandbox(paths, List.of(), 200)) {
             long openedNs = System.nanoTime();
             List<ProcessGroup> groups = new ArrayList<>();
             for (int index = 0; index < 200; index++) {
-                groups.add(ProcessGroup.start(sandbox.confineProcess(spec, List.of())));
+                groups.add(ProcessGroup.start(sandbox.confineProcess(spec, null, List.of())));
             }
             assertThat(groups).allMatch(group -> group.onExit().join() == 0);
             System.out.printf(

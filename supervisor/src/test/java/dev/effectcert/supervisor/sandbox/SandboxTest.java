@@ -5,35 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
-import dev.effectcert.protocol.config.YamlFiles;
 import dev.effectcert.supervisor.process.ProcessGroup;
-import dev.effectcert.supervisor.process.ProcessSpec;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-@Timeout(60)
-class SandboxTest {
-    @TempDir
-    Path root;
-
-    private Sandbox sandbox = Sandbox.UNCONFINED;
-
-    @AfterEach
-    void closeSandbox() {
-        sandbox.close();
-    }
-
+class SandboxTest extends SandboxFixture {
     @Test
     void shouldHideOtherFilesAndProcesses() throws Exception {
         Path secret = Files.writeString(root.resolve("secret"), "secret content");
@@ -159,46 +140,20 @@ class SandboxTest {
                 .hasMessageContaining("isolation.logMib: must be positive");
     }
 
-    private void openSandbox(String configYaml) throws IOException {
-        Path file = Files.writeString(root.resolve("config.yaml"), configYaml);
-        IsolationConfig config = YamlFiles.bindTree("config", YamlFiles.readTree(file), IsolationConfig.class);
-        sandbox = Isolation.verifySupport(config, root, List.of())
-                .openSandbox(
-                        new SandboxPaths(
-                                createDirectory("build"),
-                                createDirectory("data"),
-                                createDirectory("logs"),
-                                createDirectory("scratch")),
-                        1);
+    @Test
+    void shouldStartProcessesIfTheDefaultThreadLimitExceedsThatOfTheMachine() throws Exception {
+        openSandbox("{}", List.of(), 100_000);
+
+        assertThat(runScript("echo started")).isEqualTo("started\n");
     }
 
-    private Path createDirectory(String name) throws IOException {
-        return Files.setPosixFilePermissions(
-                Files.createDirectories(root.resolve(name)), PosixFilePermissions.fromString("rwxrwxrwx"));
-    }
+    @Test
+    void shouldKeepTheThreadLimitBelowThatOfTheMachine() {
+        ResourceLimits limits = IsolationConfig.DEFAULT.resolveLimits(200, 31_000);
+        assertThat(limits.threads()).isEqualTo(15_500);
+        assertThat(limits.kernelThreads()).isEqualTo(31_000);
 
-    private ProcessGroup startScript(String script) throws IOException {
-        Files.deleteIfExists(root.resolve("output"));
-        Path data = createDirectory("data/process");
-        Path logs = createDirectory("logs/process");
-        Map<String, String> environment = sandbox.createBaseEnvironment();
-        environment.putAll(
-                Map.of("DATA", data.toString(), "LOGS", logs.toString(), "TEXT", "two  words\n'${HOME}' \\c #"));
-        ProcessSpec spec = new ProcessSpec(
-                List.of("bash", "-c", "exec 2>/dev/null; " + script),
-                environment,
-                root.resolve("build"),
-                root.resolve("output"),
-                10_000);
-        return ProcessGroup.start(sandbox.confineProcess(spec, List.of(data, logs)));
-    }
-
-    private String runScript(String script) throws Exception {
-        startScript(script).onExit().get();
-        return Files.readString(root.resolve("output"));
-    }
-
-    private void awaitOutput(String expected) {
-        await().untilAsserted(() -> assertThat(root.resolve("output")).content().isEqualTo(expected));
+        IsolationConfig config = new IsolationConfig(true, null, null, null, 31_000, null, null, null, null);
+        assertThatThrownBy(() -> config.resolveLimits(1, 31_000)).hasMessageContainingAll("isolation.threads", "31000");
     }
 }

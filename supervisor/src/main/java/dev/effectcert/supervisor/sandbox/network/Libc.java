@@ -1,0 +1,56 @@
+package dev.effectcert.supervisor.sandbox.network;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.StructLayout;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Calls the C library. The constants of this package are those of Linux on x86-64 and AArch64. */
+final class Libc {
+    private static final StructLayout CALL_STATE = Linker.Option.captureStateLayout();
+    private static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+    /** Both architectures pass integers and pointers in registers, also to a variadic function, so one signature fits all. */
+    private static final MethodHandle DOWNCALL = Linker.nativeLinker()
+            .downcallHandle(
+                    FunctionDescriptor.of(
+                            ValueLayout.JAVA_INT,
+                            ValueLayout.JAVA_LONG,
+                            ValueLayout.JAVA_LONG,
+                            ValueLayout.JAVA_LONG,
+                            ValueLayout.JAVA_LONG),
+                    Linker.Option.captureCallState("errno"));
+
+    private static final Map<String, MemorySegment> FUNCTIONS = new ConcurrentHashMap<>();
+
+    private Libc() {}
+
+    /** Calls a function of up to four {@code arguments} that returns -1 on failure. */
+    static int callFunction(String name, long... arguments) throws IOException {
+        MemorySegment function =
+                FUNCTIONS.computeIfAbsent(name, Linker.nativeLinker().defaultLookup()::findOrThrow);
+        long[] registers = Arrays.copyOf(arguments, 4);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment state = arena.allocate(CALL_STATE);
+            int result;
+            try {
+                result = (int)
+                        DOWNCALL.invokeExact(function, state, registers[0], registers[1], registers[2], registers[3]);
+            } catch (Throwable e) {
+                throw new IllegalStateException("cannot call " + name, e);
+            }
+            if (result < 0) {
+                throw new IOException("%s%s failed with errno %d"
+                        .formatted(name, Arrays.toString(arguments), state.get(ValueLayout.JAVA_INT, ERRNO_OFFSET)));
+            }
+            return result;
+        }
+    }
+}

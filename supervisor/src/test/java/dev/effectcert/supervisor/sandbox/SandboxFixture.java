@@ -1,0 +1,80 @@
+package dev.effectcert.supervisor.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.effectcert.protocol.config.YamlFiles;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+abstract class SandboxFixture {
+    @TempDir
+    Path root;
+
+    Sandbox sandbox = Sandbox.UNCONFINED;
+
+    @AfterEach
+    void closeSandbox() {
+        sandbox.close();
+    }
+
+    void openSandbox(String configYaml) throws IOException {
+        openSandbox(configYaml, List.of(), 1);
+    }
+
+    void openSandbox(String configYaml, List<String> images, int hostCount) throws IOException {
+        Path file = Files.writeString(root.resolve("config.yaml"), configYaml);
+        IsolationConfig config = YamlFiles.bindTree("config", YamlFiles.readTree(file), IsolationConfig.class);
+        sandbox = Isolation.verifySupport(config, root, List.of())
+                .openSandbox(
+                        new SandboxPaths(
+                                createDirectory("build"),
+                                createDirectory("data"),
+                                createDirectory("logs"),
+                                createDirectory("scratch")),
+                        images,
+                        hostCount);
+    }
+
+    Path createDirectory(String name) throws IOException {
+        return Files.setPosixFilePermissions(
+                Files.createDirectories(root.resolve(name)), PosixFilePermissions.fromString("rwxrwxrwx"));
+    }
+
+    ProcessGroup startScript(String script) throws IOException {
+        return startCommand(null, "bash", "-c", "exec 2>/dev/null; " + script);
+    }
+
+    ProcessGroup startCommand(@Nullable String image, String... command) throws IOException {
+        sandbox.awaitPreparation();
+        Files.deleteIfExists(root.resolve("output"));
+        Path data = createDirectory("data/process");
+        Path logs = createDirectory("logs/process");
+        Map<String, String> environment = sandbox.createBaseEnvironment(image);
+        environment.putAll(
+                Map.of("DATA", data.toString(), "LOGS", logs.toString(), "TEXT", "two  words\n'${HOME}' \\c #"));
+        ProcessSpec spec =
+                new ProcessSpec(List.of(command), environment, root.resolve("build"), root.resolve("output"), 10_000);
+        return ProcessGroup.start(sandbox.confineProcess(spec, image, List.of(data, logs)));
+    }
+
+    String runScript(String script) throws Exception {
+        startScript(script).onExit().get();
+        return Files.readString(root.resolve("output"));
+    }
+
+    void awaitOutput(String expected) {
+        await().untilAsserted(() -> assertThat(root.resolve("output")).content().isEqualTo(expected));
+    }
+}
