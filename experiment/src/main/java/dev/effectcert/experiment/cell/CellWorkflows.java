@@ -76,9 +76,7 @@ final class CellWorkflows {
         stepCount += spec.stepCount();
         PlannedWorkflow planned = new PlannedWorkflow(
                 index, purpose, agent, 0, firstStep, spec.stepCount(), spec.awaitsDispatch(), spec.branched());
-        // Long ids differ only at their end, so that an engine which truncates them confuses them.
-        String suffix = WorkflowFactory.formatWorkflowId(index);
-        String id = "x".repeat(Math.max(0, spec.minIdLength() - suffix.length())) + suffix;
+        String id = chooseId(index, spec);
         List<Integer> gatedSteps =
                 spec.gatedSteps().stream().map(step -> firstStep + step).toList();
         List<Step> steps = IntStream.range(firstStep, stepCount)
@@ -153,6 +151,20 @@ final class CellWorkflows {
             }
             Waits.sleepFor(POLL_INTERVAL);
         }
+    }
+
+    private String chooseId(int index, WorkflowSpec spec) {
+        // Without a separator, step 10 of workflow "a" and step 0 of workflow "a1" get the same logical id. The
+        // messages of such a pair cannot be told apart, so the second has one step and follows the end of the first.
+        if (spec.stepCount() == 1
+                && index > 0
+                && states.getLast().isCompleted.get()
+                && states.getLast().workflow.stepCount() > 11) {
+            return states.getLast().workflow.id() + "1";
+        }
+        // Long ids differ only at their end, so that an engine which truncates them confuses them.
+        String suffix = WorkflowFactory.formatWorkflowId(index);
+        return "x".repeat(Math.max(0, spec.minIdLength() - suffix.length())) + suffix;
     }
 
     private List<State> listUnfinished() {
