@@ -2,13 +2,19 @@ package dev.effectcert.proxy.framing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Frames one recorded connection of each real driver. A line of a recording is a read from the client ({@code >}) or
@@ -49,6 +55,37 @@ class RecordedTrafficTest extends FramerFixture {
 
         assertThat(framer.isCloseAnnounced()).isEqualTo(isCloseAnnounced);
         assertThat(describeMessages()).containsExactlyElementsOf(readLines(driver + ".messages"));
+    }
+
+    /** HTTP/2 is left out, because its headers are encoded again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"pgjdbc", "node-pg", "connector-j", "mongodb", "ioredis-resp3", "amqplib", "ws"})
+    void shouldForwardEveryByteOfCorruptedTraffic(String driver) throws IOException {
+        List<String> reads = readLines(driver + ".traffic").stream()
+                .filter(line -> line.matches("[<>].*"))
+                .toList();
+        Random random = new Random(maxReadBytes);
+        for (int trial = 0; trial < 200; trial++) {
+            MessageSplitter splitter = new MessageSplitter();
+            Framer connection = new DetectingFramer(requests, splitter);
+            for (String read : reads) {
+                boolean fromClient = read.startsWith(">");
+                ByteBuf data = encodeText(read.substring(2).translateEscapes());
+                if (random.nextInt(8) == 0) {
+                    data.setByte(random.nextInt(data.readableBytes()), random.nextInt());
+                }
+                var _ = fromClient ? connection.readClientData(data) : connection.readServerData(data);
+                Segmenter segmenter = splitter.getSegmenter(fromClient);
+                segmenter.endPart(0);
+                ByteBuf[] forwarded = Stream.generate(segmenter::pollSegment)
+                        .takeWhile(Objects::nonNull)
+                        .map(Segment::data)
+                        .toArray(ByteBuf[]::new);
+                assertThat(Unpooled.wrappedBuffer(forwarded)).isEqualTo(data);
+            }
+            connection.endRequests();
+            assertThat(requests.listShapes()).isEmpty();
+        }
     }
 
     /** Puts the index of its transaction before each message, and an asterisk if it names the workflow. */
