@@ -2,6 +2,7 @@
 @import dev.effectcert.report.html.FindingView
 @import dev.effectcert.report.html.HtmlReport
 @import dev.effectcert.report.text.Formats
+@import dev.effectcert.report.text.RunCommands
 @import dev.effectcert.report.text.StepEvent
 @param FindingView view
 @param boolean expanded
@@ -53,7 +54,7 @@
       <dt>Cited records</dt><dd><code>${view.getFinding().records().toString()}</code></dd>
     @endif
     @if(!view.history().plannedStep().isEmpty())
-      <dt>Full history</dt><dd><code>${report.commands().formatExplain(view.getFinding())}</code></dd>
+      <dt>Full history</dt><dd><code>${RunCommands.formatExplain(report.commands().outputDirectory(), view.getFinding())}</code></dd>
     @endif
   </dl>
 </details>

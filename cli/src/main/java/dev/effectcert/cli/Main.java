@@ -7,12 +7,14 @@ import dev.effectcert.cli.client.CancelCommand;
 import dev.effectcert.cli.client.FetchCommand;
 import dev.effectcert.cli.client.StatusCommand;
 import dev.effectcert.cli.client.SubmitCommand;
+import dev.effectcert.cli.compare.CompareCommand;
 import dev.effectcert.cli.daemon.DaemonCommand;
 import dev.effectcert.cli.local.RunCommand;
 import dev.effectcert.cli.offline.EvidenceWarmup;
 import dev.effectcert.cli.offline.ExplainCommand;
 import dev.effectcert.cli.offline.ExportCommand;
 import dev.effectcert.cli.offline.VerifyCommand;
+import dev.effectcert.cli.replay.ReplayCommand;
 import dev.effectcert.cli.selftest.SelftestCommand;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.protocol.InvalidInputException;
@@ -48,6 +50,8 @@ public final class Main {
             VerifyCommand.class,
             ExplainCommand.class,
             ExportCommand.class,
+            ReplayCommand.class,
+            CompareCommand.class,
             SelftestCommand.class,
             BenchCommand.class,
             SubmitCommand.class,

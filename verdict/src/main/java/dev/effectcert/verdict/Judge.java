@@ -64,7 +64,7 @@ public final class Judge {
                 Verdict.RULES_VERSION,
                 outcome,
                 manifest.guarantee(),
-                Summary.summarizeResults(outcome, manifest, rows, counts, coverage),
+                Summary.summarizeResults(outcome, run, rows, counts, coverage),
                 plan.isCertifying(),
                 run.runId(),
                 new Verdict.Engine(manifest.name(), manifest.version()),

@@ -216,6 +216,7 @@ public enum Reason {
     EXPLAINED_REPEAT(MET, "A step ran again under the same logicalId, to replace an execution that was lost.", ""),
     AVOIDABLE_REPEAT(
             MET, "A step ran again after a loss that left its executor the lease, so a retry would have sufficed.", ""),
+    NOT_REPLAYED(INAPPLICABLE, "A replay of one experiment does not test this requirement.", ""),
     CAPABILITY_NOT_DECLARED(INAPPLICABLE, "The manifest does not declare the capability.", "");
 
     private static final class Advice {

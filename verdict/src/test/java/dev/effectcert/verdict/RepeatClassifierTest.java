@@ -139,7 +139,7 @@ class RepeatClassifierTest {
     }
 
     @Test
-    void shouldNumberEffectsByArrivalAndNameCausesInOrderOfExecution() {
+    void shouldNumberEffectsAndNameCausesInOrderOfExecution() {
         var script = scriptScenario()
                 .holdAtGate(A, "first", 10, 9000)
                 .injectFault(PAUSE, A, 20, 9000)
@@ -148,7 +148,7 @@ class RepeatClassifierTest {
                 .sendEffect(C, "third", 4200)
                 .sendEffect(A, "first", 9010);
         assertThat(script.listFindings(SINGLE_EFFECT).getFirst().message())
-                .contains("effect 1 from host 1 (incarnation 1) and effect 2 from host 2")
+                .contains("effect 1 from host 0 (incarnation 1) and effect 2 from host 1")
                 .endsWith(
                         "in scenario slow-step, because host 0 (incarnation 1) lost its lease through a pause of 8980 ms, and host 1 (incarnation 1) lost the step through its exit.");
     }

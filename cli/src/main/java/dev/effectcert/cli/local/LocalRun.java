@@ -22,6 +22,8 @@ import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.report.SigningKey;
@@ -45,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** One run on a lab of its own, with this process as the coordinator. Confined to one thread. */
 public final class LocalRun {
     private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(20);
+    private static final String MANIFEST_PATH_FILE = "manifest-path.txt";
 
     private final Instant submittedAt = Instant.now();
     private final RunDescription run;
@@ -56,6 +59,18 @@ public final class LocalRun {
 
     /** Checks the build and the machine, and claims {@code outputDirectory}. It starts no process. */
     public LocalRun(String runId, PlanOptions options, Plan plan, LabSize size, Path outputDirectory)
+            throws IOException {
+        this(runId, options, plan, size, outputDirectory, null);
+    }
+
+    /** With a {@code replay}, {@code plan} must be from {@link Plan#createForReplay}. */
+    public LocalRun(
+            String runId,
+            PlanOptions options,
+            Plan plan,
+            LabSize size,
+            Path outputDirectory,
+            @Nullable Experiment replay)
             throws IOException {
         this.plan = plan;
         this.size = size;
@@ -72,9 +87,22 @@ public final class LocalRun {
                 plan.getProfile(),
                 size.agentCount(),
                 size.laneCount(),
-                size.shardCount());
-        Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
+                size.shardCount(),
+                replay);
+        if (replay == null) {
+            Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
+        }
         OutputDirectories.createDirectory(outputDirectory);
+        Files.writeString(outputDirectory.resolve(MANIFEST_PATH_FILE), manifestFile.toAbsolutePath() + "\n");
+    }
+
+    /** Returns a value of {@code --engine} that selects the build of the local run in {@code outputDirectory}. */
+    public static String readEngine(Path outputDirectory) throws IOException {
+        Path file = outputDirectory.resolve(MANIFEST_PATH_FILE);
+        if (Files.notExists(file)) {
+            throw new InvalidInputException("--engine: is required, because %s does not exist".formatted(file));
+        }
+        return Files.readString(file).stripTrailing();
     }
 
     /** Returns a result for every failure of the harness too. No process of the run outlives the call. */

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param engine a value of {@code --engine}
  * @param requirement the requirement that must have {@code reason}; both are absent for a pass
+ * @param experiment for a defect that only an experiment shows, the file of that experiment, relative to the expectations
  */
 record Expectation(
         String engine,
         Outcome outcome,
         @Nullable Requirement requirement,
-        @Nullable Reason reason) {
+        @Nullable Reason reason,
+        @Nullable String experiment) {
     private record ExpectationFile(List<Expectation> engines) {}
 
     static List<Expectation> loadFile(Path file) {

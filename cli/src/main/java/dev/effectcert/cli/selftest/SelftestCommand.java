@@ -6,10 +6,12 @@ import dev.effectcert.cli.OutputDirectories;
 import dev.effectcert.cli.PlanOptions;
 import dev.effectcert.cli.local.LabSize;
 import dev.effectcert.cli.local.LocalRun;
+import dev.effectcert.cli.replay.ExperimentReplay;
 import dev.effectcert.coordinator.RunIds;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.report.SigningKey;
@@ -96,8 +98,7 @@ public final class SelftestCommand implements Callable<Integer> {
     }
 
     private List<Expectation> selectExpectations() {
-        List<Expectation> expectations =
-                Expectation.loadFile(Installation.getEnginesDirectory().resolve("variants/selftest/expectations.yaml"));
+        List<Expectation> expectations = Expectation.loadFile(getExpectationsFile());
         List<String> names = expectations.stream().map(Expectation::getName).toList();
         for (String variant : variants) {
             new FieldChecks("selftest")
@@ -128,13 +129,28 @@ public final class SelftestCommand implements Callable<Integer> {
         }
     }
 
-    private SelftestReport.Trial runTrial(Expectation expectation, long seed) throws IOException, InterruptedException {
+    private static Path getExpectationsFile() {
+        return Installation.getEnginesDirectory().resolve("variants/selftest/expectations.yaml");
+    }
+
+    private RunResult runEngine(Expectation expectation, long seed, Path directory)
+            throws IOException, InterruptedException {
         PlanOptions options = PlanOptions.of(expectation.engine(), profile, seed);
         Plan plan = options.createPlan();
+        if (expectation.experiment() != null
+                && plan.getProfile().findExperiments().isEmpty()) {
+            byte[] experiment = Files.readAllBytes(getExpectationsFile().resolveSibling(expectation.experiment()));
+            return new ExperimentReplay(expectation.engine(), plan.getProfile(), seed)
+                    .runExperiment(Json.decode(experiment, Experiment.class), directory);
+        }
         LabSize size = LabSize.chooseSize(plan, Runtime.getRuntime().availableProcessors(), null, null);
-        Path directory = outputDirectory.resolve(expectation.getName() + "-seed-" + seed);
-        RunResult result = new LocalRun(RunIds.generateId(), options, plan, size, directory)
+        return new LocalRun(RunIds.generateId(), options, plan, size, directory)
                 .executeRun(SigningKey.generate(), _ -> {});
+    }
+
+    private SelftestReport.Trial runTrial(Expectation expectation, long seed) throws IOException, InterruptedException {
+        Path directory = outputDirectory.resolve(expectation.getName() + "-seed-" + seed);
+        RunResult result = runEngine(expectation, seed, directory);
         Verdict verdict = result.verdict();
 
         boolean matches = expectation.matchesVerdict(verdict);

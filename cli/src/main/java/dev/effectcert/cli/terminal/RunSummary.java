@@ -5,6 +5,7 @@ import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.report.text.RunCommands;
+import dev.effectcert.report.text.VerdictText;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.RequirementResult;
@@ -32,7 +33,7 @@ public final class RunSummary {
         if (result.isPublished()) {
             sections.add(formatRequirements(verdict));
             sections.addAll(explainRequirements(verdict, outputDirectory));
-            sections.add(formatCounts(verdict.counts()) + formatTimings(result));
+            sections.add(formatCounts(verdict.counts()) + formatCoverage(verdict) + formatTimings(result));
         } else {
             sections.add(result.formatUnpublishedCause() + "\n");
         }
@@ -86,9 +87,13 @@ public final class RunSummary {
 
     private static String formatFinding(Finding finding, long findingCount, Path outputDirectory) {
         String text = "  Finding 1 of %s: %s\n".formatted(TerminalText.formatCount(findingCount), finding.message());
-        return finding.step() == null
+        if (finding.step() != null) {
+            text += "  History: " + RunCommands.formatExplain(outputDirectory, finding) + "\n";
+        }
+        return finding.experiment() == null
                 ? text
-                : text + "  History: " + RunCommands.formatCommand("explain", outputDirectory, finding.step()) + "\n";
+                : text + "  Replay: "
+                        + RunCommands.formatCommand("replay", outputDirectory, String.valueOf(finding.id())) + "\n";
     }
 
     private static String formatCounts(Verdict.Counts counts) {
@@ -101,6 +106,24 @@ public final class RunSummary {
                 counts.attempts(),
                 counts.provenRaces(),
                 counts.maxProvenWidth());
+    }
+
+    private static String formatCoverage(Verdict verdict) {
+        StringBuilder text = new StringBuilder();
+        if (verdict.coverage().experiments() != null) {
+            text.append(VerdictText.describeExperiments(verdict.coverage().experiments()))
+                    .append('\n');
+        }
+        if (verdict.detectionPower() != null) {
+            text.append(VerdictText.describeDetectionPower(verdict.detectionPower()))
+                    .append('\n');
+        }
+        if (verdict.labStalls() != null && verdict.labStalls().count() > 0) {
+            text.append("Lab stalls: ")
+                    .append(VerdictText.describeStalls(verdict.labStalls()))
+                    .append('\n');
+        }
+        return text.toString();
     }
 
     private static String formatTimings(RunResult result) {

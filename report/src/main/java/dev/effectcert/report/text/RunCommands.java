@@ -29,7 +29,7 @@ public record RunCommands(String engine, Path outputDirectory) {
     }
 
     /** A step index alone names a step of the main deployment. */
-    public String formatExplain(Finding finding) {
+    public static String formatExplain(Path outputDirectory, Finding finding) {
         return formatCommand(
                 "explain", outputDirectory, String.valueOf(finding.cell() == null ? finding.step() : finding.id()));
     }

@@ -84,6 +84,10 @@ public final class CheckerSuite {
         results.finishRow(Requirement.EVIDENCE_COMPLETE, new EvidenceCompleteChecker(history, controls)::checkRun);
 
         checkCells(source);
+        if (history.run().replay() != null) {
+            Stream.of(Requirement.values()).forEach(requirement -> results.finishRow(requirement, _ -> {}));
+            return;
+        }
 
         RepeatClassifier repeats = new RepeatClassifier(history);
         DetectionPowerChecker power = new DetectionPowerChecker(history, repeats);

@@ -146,19 +146,24 @@ public final class RepeatClassifier {
     }
 
     /**
-     * Numbers the effects by arrival, as the step's displayed history does. Cites the first two, then {@code context}, then
+     * Numbers the effects by their start, as the step's displayed history does. Cites the first two, then {@code context}, then
      * the others, since a finding keeps few records.
      */
     private Finding createFinding(StepRecords step, Reason reason, String circumstance, List<RecordId> context) {
         int agent = history.run()
                 .getAgentOfGroup(
                         history.plan().getWorkflowOfStep(step.getStep()).group());
-        Comparator<Recorded<Attempt>> displayOrder = Comparator.<Recorded<Attempt>>comparingLong(
-                        attempt -> history.clocks().estimateTimeNs(attempt, agent))
+        Comparator<Recorded<?>> displayOrder = Comparator.<Recorded<?>>comparingLong(
+                        record -> history.clocks().estimateTimeNs(record, agent))
                 .thenComparing(Recorded::id);
-        List<Recorded<Attempt>> effects = new ArrayList<>();
-        step.getExecutions().forEach(execution -> effects.add(Collections.min(execution.attempts(), displayOrder)));
-        effects.sort(displayOrder);
+        List<Recorded<Attempt>> effects = step.getExecutions().stream()
+                .sorted(Comparator.comparing(
+                        execution -> execution.start().event() instanceof GateEntered
+                                ? execution.start()
+                                : Collections.min(execution.attempts(), displayOrder),
+                        displayOrder))
+                .map(execution -> Collections.min(execution.attempts(), displayOrder))
+                .toList();
         List<RecordId> records = new ArrayList<>();
         effects.forEach(effect -> records.add(effect.id()));
         records.addAll(2, context);

@@ -47,6 +47,9 @@ final class CoverageChecker {
                     .forEach(experiment ->
                             planned.merge(experiment, record.event().required(), Boolean::logicalOr));
         }
+        if (run.replay() != null) {
+            planned.put(run.replay(), true);
+        }
         return planned;
     }
 
@@ -54,7 +57,9 @@ final class CoverageChecker {
         Optional<Recorded<CellStopped>> stop =
                 listEvents(CellStopped.class).stream().findFirst();
         List<Finding> missingTraces = new ArrayList<>();
-        checkTraces(stop, missingTraces::add);
+        if (run.replay() == null) {
+            checkTraces(stop, missingTraces::add);
+        }
         missingTraces.forEach(findings);
         if (missingTraces.isEmpty() && results.stream().noneMatch(ExperimentResult::isRequired)) {
             findings.accept(describeOmission("No experiment was planned.", stop));

@@ -23,7 +23,7 @@ public final class ExperimentJudge {
 
     public static JudgedCells judgeCells(EvidenceSource source) {
         RunDescription run = source.getRun();
-        if (run.profile().findExperiments().isEmpty()) {
+        if (!run.hasCells()) {
             return JudgedCells.NONE;
         }
         List<CellEvidence> cells = CellEvidence.readCells(source);

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.result;
 
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.protocol.manifest.Capability;
@@ -56,9 +57,18 @@ public final class ResultTable {
             Reason.HOST_OUTLIVED_COMMAND,
             Reason.UNDECLARED_TAKEOVER);
 
+    private static final Set<Requirement> REPLAYED_REQUIREMENTS = Set.of(
+            Requirement.EVIDENCE_COMPLETE,
+            Requirement.DELIVERY_WORKS,
+            Requirement.SINGLE_EFFECT,
+            Requirement.STABLE_IDENTITY,
+            Requirement.NO_LOST_EFFECT,
+            Requirement.BOUNDED_REDELIVERY);
+
     private final Map<Requirement, FindingCollector> rows = new EnumMap<>(Requirement.class);
     private final Set<Requirement> finishedRows = EnumSet.noneOf(Requirement.class);
     private final FindingListener listener;
+    private final Reason inapplicableReason;
     private final Optional<Finding> abandonment;
     /** The agent killed the engine, which voids the findings that rest on absence, as lost evidence does. */
     private final Optional<Finding> exceededLimit;
@@ -67,6 +77,7 @@ public final class ResultTable {
 
     public ResultTable(RunHistory history, FindingListener listener) {
         this.listener = listener;
+        inapplicableReason = history.run().replay() == null ? Reason.CAPABILITY_NOT_DECLARED : Reason.NOT_REPLAYED;
         harnessStall = HarnessStalls.findLongStall(history);
         exceededLimit = history.log().listEvents(LimitExceeded.class).stream()
                 .findFirst()
@@ -75,11 +86,18 @@ public final class ResultTable {
                 .min(Comparator.comparing(record -> record.event().phase()))
                 .map(ResultTable::describeAbandonment);
         for (Requirement requirement : Requirement.values()) {
-            if (requirement != Requirement.PARALLEL_BRANCHES
-                    || history.run().manifest().capabilities().contains(Capability.PARALLEL_BRANCHES)) {
+            if (isApplicable(requirement, history.run())) {
                 rows.put(requirement, new FindingCollector());
             }
         }
+    }
+
+    private static boolean isApplicable(Requirement requirement, RunDescription run) {
+        if (run.replay() != null) {
+            return REPLAYED_REQUIREMENTS.contains(requirement);
+        }
+        return requirement != Requirement.PARALLEL_BRANCHES
+                || run.manifest().capabilities().contains(Capability.PARALLEL_BRANCHES);
     }
 
     private static Finding describeLimit(Recorded<LimitExceeded> record) {
@@ -175,9 +193,13 @@ public final class ResultTable {
 
     private RequirementResult createResult(Requirement requirement) {
         if (!rows.containsKey(requirement)) {
-            Reason reason = Reason.CAPABILITY_NOT_DECLARED;
             return new RequirementResult(
-                    requirement, reason.getStatus(), reason, reason.getDescription(), 0, List.of());
+                    requirement,
+                    Status.INAPPLICABLE,
+                    inapplicableReason,
+                    inapplicableReason.getDescription(),
+                    0,
+                    List.of());
         }
         exceededLimit.ifPresent(finding -> addOnce(requirement, finding));
         abandonment

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.text;
 
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Coverage;
@@ -18,11 +19,16 @@ public final class Summary {
 
     public static String summarizeResults(
             Outcome outcome,
-            Manifest manifest,
+            RunDescription run,
             List<RequirementResult> results,
             Verdict.Counts counts,
             Coverage coverage) {
-        String prefix = outcome.getCode() + " (" + describeGuarantee(manifest) + "): ";
+        String prefix = outcome.getCode() + " (" + describeGuarantee(run.manifest()) + "): ";
+        if (outcome == Outcome.PASS && run.replay() != null) {
+            return prefix
+                    + "%s in a replay of experiment %s alone."
+                            .formatted(describeRepeats(coverage), run.replay().computeId());
+        }
         if (outcome == Outcome.PASS) {
             return prefix
                     + String.format(

@@ -1,0 +1,43 @@
+package dev.effectcert.cli.replay;
+
+import dev.effectcert.cli.EngineLocator;
+import dev.effectcert.cli.PlanOptions;
+import dev.effectcert.cli.local.LabSize;
+import dev.effectcert.cli.local.LocalRun;
+import dev.effectcert.coordinator.RunIds;
+import dev.effectcert.coordinator.RunResult;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Manifests;
+import dev.effectcert.report.SigningKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Runs single experiments, each on a lab of its own with one cell.
+ *
+ * @param engine a value of {@code --engine}
+ */
+public record ExperimentReplay(String engine, Profile profile, long seed) {
+    /** The replayed experiment, in the output directory, in the form that {@code selftest} reads. */
+    private static final String EXPERIMENT_FILE = "experiment.json";
+
+    public RunResult runExperiment(Experiment experiment, Path outputDirectory)
+            throws IOException, InterruptedException {
+        Plan plan = Plan.createForReplay(seed, profile, Manifests.load(EngineLocator.locateManifest(engine)));
+        LocalRun run = new LocalRun(
+                RunIds.generateId(),
+                PlanOptions.of(engine, profile.name(), seed),
+                plan,
+                new LabSize(1, 1, 1, true),
+                outputDirectory,
+                experiment);
+        Files.writeString(
+                outputDirectory.resolve(EXPERIMENT_FILE),
+                Json.MAPPER.valueToTree(experiment).toPrettyString() + "\n");
+        return run.executeRun(SigningKey.generate(), _ -> {});
+    }
+}

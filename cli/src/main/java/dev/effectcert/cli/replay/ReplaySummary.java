@@ -1,0 +1,39 @@
+package dev.effectcert.cli.replay;
+
+import dev.effectcert.cli.terminal.TerminalText;
+import dev.effectcert.coordinator.RunResult;
+import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.report.RunOutput;
+import dev.effectcert.report.text.FindingHistory;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Verdict;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+
+/** The text that follows one replayed experiment. */
+final class ReplaySummary {
+    private ReplaySummary() {}
+
+    static String formatSummary(RunResult result, String originalBuildDigest, Path outputDirectory) throws IOException {
+        Verdict verdict = result.verdict();
+        StringBuilder text = new StringBuilder(result.describeVerdict()).append('\n');
+        Optional<Finding> finding = verdict.requirements().stream()
+                .flatMap(row -> row.findings().stream())
+                .min(Comparator.comparing(Finding::reason));
+        if (finding.isPresent()) {
+            Bundle evidence = RunOutput.openEvidence(outputDirectory);
+            FindingHistory history =
+                    FindingHistory.loadHistory(evidence, CellEvidence.readCells(evidence), finding.get());
+            text.append(history.formatSummary().indent(2));
+        }
+        return text.append("%s build, %s. Report: %s\n"
+                        .formatted(
+                                verdict.buildDigest().equals(originalBuildDigest) ? "The same" : "A different",
+                                TerminalText.formatSeconds(verdict.timings().totalMs()),
+                                outputDirectory.resolve("report.html")))
+                .toString();
+    }
+}
