@@ -75,7 +75,7 @@ final class ConnectionMonitor implements ConnectionObserver {
         // A framed protocol announces an orderly end. In any other, it directly follows a final reply.
         boolean isOrderly = hasUnframedRequest && startTimesNs.isEmpty() && host.isRecent(lastIncomingNs);
         if (isRequestPending || !isOrderly) {
-            host.recordClosure(isRequestPending);
+            host.recordClosure(isRequestPending, !isRequestPending && !startTimesNs.isEmpty());
         }
     }
 }

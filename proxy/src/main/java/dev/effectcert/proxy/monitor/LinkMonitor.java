@@ -84,7 +84,7 @@ public final class LinkMonitor implements LinkObserver {
         trafficListener.run();
     }
 
-    void recordClosure(boolean isRequestPending) {
+    void recordClosure(boolean isRequestPending, boolean isDataUnanswered) {
         if (!isStopped) {
             recorder.recordEvent(new ConnectionClosed(sender, isRequestPending, false));
         }

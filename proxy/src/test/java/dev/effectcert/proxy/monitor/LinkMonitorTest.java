@@ -91,6 +91,13 @@ class LinkMonitorTest {
     }
 
     @Test
+    void shouldNotTakeUnansweredDataOfAnUnknownProtocolForAPendingRequest() {
+        new Link(LinkKind.SERVICE).sendData(0, true, "commit 1\n").closeConnection(1, CloseCause.SERVER);
+
+        assertThat(recorder.events).containsExactly(new ConnectionClosed(HOST, false, true));
+    }
+
+    @Test
     void shouldRecordNoOtherEndOfAConnection() {
         new Link(LinkKind.SERVICE)
                 .sendData(0, true, "commit 1\n")
