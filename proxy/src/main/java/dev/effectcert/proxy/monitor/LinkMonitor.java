@@ -86,7 +86,7 @@ public final class LinkMonitor implements LinkObserver {
 
     void recordClosure(boolean isRequestPending, boolean isDataUnanswered) {
         if (!isStopped) {
-            recorder.recordEvent(new ConnectionClosed(sender, isRequestPending, false));
+            recorder.recordEvent(new ConnectionClosed(sender, isRequestPending, isDataUnanswered));
         }
     }
 }
