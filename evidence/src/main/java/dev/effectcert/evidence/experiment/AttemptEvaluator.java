@@ -104,7 +104,7 @@ final class AttemptEvaluator {
     /** The interpreter's word is not enough: the part of the harness that acted must have recorded it too. */
     private static Class<? extends Event> getProofType(ActionKind action) {
         return switch (action) {
-            case DELAY_MESSAGE, RACE_POLLS -> MessageHeld.class;
+            case DELAY_MESSAGE, RACE_POLLS, STAGGER_POLLS -> MessageHeld.class;
             case DROP_MESSAGE, RESET_CONNECTIONS -> ConnectionsReset.class;
             case CRASH_HOST, STOP_HOST, PAUSE_HOST, PARTITION_HOST, RESTART_OTHER_HOST, CRASH_SERVICES, WITHHOLD_ACK ->
                 FaultDeclared.class;

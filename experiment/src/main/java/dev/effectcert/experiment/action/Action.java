@@ -34,6 +34,11 @@ public interface Action {
     /** Called, whatever the status was, until it returns true: the fault has then ended and is recorded. */
     boolean healAction();
 
+    /** Returns whether every execution must wait at its gate for now. Not called once the action is healed. */
+    default boolean holdsGates() {
+        return false;
+    }
+
     default Decision interceptMessage(Message message) {
         return Decision.PASS;
     }

@@ -18,7 +18,8 @@ public final class Actions {
         return switch (kind) {
             case DELAY_MESSAGE -> new DelayMessage(context);
             case DROP_MESSAGE -> new DropMessage(context);
-            case RACE_POLLS -> new RacePolls(context);
+            case RACE_POLLS -> new RacePolls(context, /* isStaggered= */ false);
+            case STAGGER_POLLS -> new RacePolls(context, /* isStaggered= */ true);
             case CRASH_HOST -> new ProcessFault(cell.crashHost(host, step));
             case STOP_HOST -> new ProcessFault(cell.stopHost(host, step));
             case PAUSE_HOST -> new ProcessFault(cell.pauseHost(host, step));

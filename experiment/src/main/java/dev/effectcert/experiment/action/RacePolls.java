@@ -8,16 +8,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds every host's polls while a step becomes claimable. Healing releases all requests in rounds, so that each host
  * reads before any host writes. A blocking poll needs no hold, since it already waits in the server.
+ *
+ * <p>Of two simultaneous writes, the second can fence the first before its step starts. A staggered race therefore lets
+ * one host reach its gate before the others act on what they have read.
  */
 final class RacePolls implements Action {
     private final ActionContext context;
+    private final boolean isStaggered;
     private final Stopwatch phaseAge;
     private final Stopwatch roundAge;
     private final List<Message> heldRequests = new ArrayList<>();
@@ -26,8 +33,10 @@ final class RacePolls implements Action {
     private final Set<Integer> awaitedHosts = new HashSet<>();
 
     private boolean isInLockstep;
+    private @Nullable Integer leader;
 
-    RacePolls(ActionContext context) {
+    RacePolls(ActionContext context, boolean isStaggered) {
+        this.isStaggered = isStaggered;
         this.context = context;
         phaseAge = context.startStopwatch();
         roundAge = context.startStopwatch();
@@ -64,14 +73,12 @@ final class RacePolls implements Action {
 
     @Override
     public boolean isReadyToHeal() {
-        long nowNs = context.cell().getRecorder().getTimeNs();
         // A host that polls on ever new connections always has a young request, so only its first one counts.
         Set<Integer> hosts = new HashSet<>();
         return context.workflow().isAccepted()
                 && heldRequests.stream()
                         .filter(request -> hosts.add(request.host()))
-                        .allMatch(request ->
-                                context.times().isUnambiguous(Duration.ofNanos(nowNs - request.arrivalTimeNs())));
+                        .allMatch(request -> context.times().isUnambiguous(measureAge(request)));
     }
 
     @Override
@@ -80,22 +87,58 @@ final class RacePolls implements Action {
             isInLockstep = true;
             phaseAge.restart();
         }
-        if (!heldRequests.isEmpty() && (awaitedHosts.isEmpty() || roundAge.hasReached(getRoundTimeout()))) {
+        if (awaitedHosts.isEmpty() || roundAge.hasReached(getRoundTimeout())) {
             releaseRound();
         }
         return hasLockstepEnded() && heldRequests.isEmpty() && releases.stream().allMatch(CompletableFuture::isDone);
     }
 
+    /** The winners stay in their step, so that the rounds delay no completion. */
+    @Override
+    public boolean holdsGates() {
+        return isInLockstep;
+    }
+
     /** Hosts are held at different requests of their polling loops, so one that has found the step waits for the others. */
-    private void releaseRound() {
-        long nowNs = context.cell().getRecorder().getTimeNs();
+    private List<Message> selectRound() {
         List<Message> polls =
                 heldRequests.stream().filter(context.holds()::isIdleTraffic).toList();
-        boolean hasOverdueClaim = heldRequests.stream()
-                .anyMatch(request -> !polls.contains(request)
-                        && nowNs - request.arrivalTimeNs()
-                                >= context.times().getBriefHold().toNanos());
-        List<Message> round = polls.isEmpty() || hasOverdueClaim ? List.copyOf(heldRequests) : polls;
+        Optional<Message> oldestClaim = heldRequests.stream()
+                .filter(request -> !polls.contains(request))
+                .findFirst();
+        if (oldestClaim.isEmpty() || hasLockstepEnded()) {
+            return List.copyOf(heldRequests);
+        }
+        Duration claimAge = measureAge(oldestClaim.get());
+        if (leader == null && !polls.isEmpty() && claimAge.compareTo(getRoundTimeout()) < 0) {
+            return polls;
+        }
+        if (!isStaggered
+                || hasLeaderReachedGate()
+                || claimAge.compareTo(context.times().getBriefHold().multipliedBy(2)) >= 0) {
+            return List.copyOf(heldRequests);
+        }
+        int leadingHost = Objects.requireNonNullElse(leader, oldestClaim.get().host());
+        leader = leadingHost;
+        return heldRequests.stream()
+                .filter(request -> request.host() == leadingHost)
+                .toList();
+    }
+
+    private boolean hasLeaderReachedGate() {
+        return context.workflow().listHeldGates().stream()
+                .anyMatch(gate -> Objects.equals(leader, gate.sender().host()));
+    }
+
+    private Duration measureAge(Message request) {
+        return Duration.ofNanos(context.cell().getRecorder().getTimeNs() - request.arrivalTimeNs());
+    }
+
+    private void releaseRound() {
+        List<Message> round = selectRound();
+        if (round.isEmpty()) {
+            return;
+        }
         heldRequests.removeAll(round);
         awaitedHosts.clear();
         round.forEach(request -> awaitedHosts.add(request.host()));

@@ -107,6 +107,9 @@ final class ActiveInjection {
      * in its step through the observation, which shows whether the fault costs a live owner its lease.
      */
     boolean holdsGate(Gate gate) {
+        if (!isHealed() && action.holdsGates()) {
+            return true;
+        }
         boolean holdsOwners = !injection.release().awaitsEvent() || isApplying() || state == State.IN_EFFECT;
         return !isFinished() && (gate.equals(awaitedGate) || (holdsOwners && ownerGates.contains(gate)));
     }

@@ -141,6 +141,25 @@ class ActionsTest {
     }
 
     @Test
+    void shouldHoldStaleClaimUntilLeaderIsAtItsGate() {
+        FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.STAGGER_POLLS, Release.AT_ONCE));
+        cell.sendRequest(1, "poll");
+        cell.sendRequest(2, "poll");
+        cell.advanceClock(10);
+        cell.sendRequest(2, "take workflow-0");
+        cell.sendRequest(1, "take workflow-0");
+        cell.advanceClock(100);
+        assertThat(cell.releasedRounds).containsExactly(List.of("poll of 1", "poll of 2"), List.of("take of 2"));
+
+        Response leader = cell.enterGate(2, 0);
+        cell.advanceClock(100);
+        assertThat(cell.heldMessages).isEmpty();
+        assertThat(leader.state).isEqualTo("held");
+        cell.advanceClock(400);
+        assertThat(leader.state).isEqualTo("sent");
+    }
+
+    @Test
     void shouldFindPollRaceInapplicableIfNoHostPolls() {
         FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.RACE_POLLS, Release.AT_ONCE));
         cell.advanceClock(2250);

@@ -38,7 +38,7 @@ final class ActionCatalog {
         boolean isInFlight = kind.isMessage() || kind == Kind.GATE || kind == Kind.EFFECT;
         return switch (action) {
             case DELAY_MESSAGE, DROP_MESSAGE -> kind.isMessage();
-            case RACE_POLLS, OCCUPY_WORKERS -> kind == Kind.SUBMISSION;
+            case RACE_POLLS, STAGGER_POLLS, OCCUPY_WORKERS -> kind == Kind.SUBMISSION;
             case STOP_HOST, PAUSE_HOST, PARTITION_HOST, RESET_CONNECTIONS -> isInFlight;
             case CRASH_HOST -> isInFlight || kind == Kind.COMPLETION;
             case CRASH_SERVICES -> hasServices && (isInFlight || kind == Kind.COMPLETION);
@@ -60,7 +60,7 @@ final class ActionCatalog {
                 hasTakeover && point.kind() != Kind.COMPLETION ? List.of(AT_ONCE, SUCCESSOR_AT_GATE) : List.of(AT_ONCE);
             case STOP_HOST -> List.of(SUCCESSOR_AT_GATE);
             case HOLD_STEP -> List.of(COMPLETION);
-            case RACE_POLLS, CRASH_SERVICES -> List.of(AT_ONCE, PAST_TIMEOUTS);
+            case RACE_POLLS, STAGGER_POLLS, CRASH_SERVICES -> List.of(AT_ONCE, PAST_TIMEOUTS);
             case WITHHOLD_ACK, OCCUPY_WORKERS -> List.of(PAST_TIMEOUTS);
             default -> List.of(AT_ONCE);
         };

@@ -5,6 +5,7 @@ public enum ActionKind {
     DELAY_MESSAGE("delay the message"),
     DROP_MESSAGE("drop the message and reset its connection"),
     RACE_POLLS("race all hosts' polls after holding them"),
+    STAGGER_POLLS("race all hosts' polls, with one claim ahead, after holding them"),
     CRASH_HOST("crash the host"),
     STOP_HOST("stop the host gracefully"),
     PAUSE_HOST("pause the host"),

@@ -88,9 +88,11 @@ public final class Enumerator {
             experiments.add(createExperiment(THOUSAND_STEPS, createCrash(manifest, point)));
         }
         if (manifest.timings().takeoverTimeout() != null) {
-            Injection race = new Injection(Point.PREVIOUS_FAULT, ActionKind.RACE_POLLS, Release.PAST_TIMEOUTS);
-            for (Point point : listGatewayPoints(TWO_STEPS, Kind.GATE, Kind.EFFECT)) {
-                experiments.add(createExperiment(TWO_STEPS, createCrash(manifest, point), race));
+            for (ActionKind action : List.of(ActionKind.RACE_POLLS, ActionKind.STAGGER_POLLS)) {
+                Injection race = new Injection(Point.PREVIOUS_FAULT, action, Release.PAST_TIMEOUTS);
+                for (Point point : listGatewayPoints(TWO_STEPS, Kind.GATE, Kind.EFFECT)) {
+                    experiments.add(createExperiment(TWO_STEPS, createCrash(manifest, point), race));
+                }
             }
         }
         experiments.add(createExperiment(
