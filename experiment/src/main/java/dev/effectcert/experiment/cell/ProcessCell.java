@@ -15,6 +15,7 @@ import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -27,6 +28,7 @@ import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -69,8 +71,10 @@ final class ProcessCell implements Cell, AutoCloseable {
         proxy = runProxy.openCellProxy(HOST_COUNT, deployment, recorder);
         int agent = context.share().agentIndex();
         StepTokens tokens = context.share().stepTokens();
+        Plan emptyPlan = plan.createCellPlan(
+                new HostGroup(agent, 0, HOST_COUNT), List.of(), List.of(), Collections.emptySortedSet());
         workflows = new CellWorkflows(
-                recorder, dispatches, agent, step -> tokens.mintCellToken(number, step), plan::getPayload);
+                recorder, dispatches, agent, step -> tokens.mintCellToken(number, step), emptyPlan::getPayload);
         faults = new CellFaults(recorder, deployment, tasks, agent);
     }
 
