@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,7 @@ class LabPageTest {
 
             assertThat(lab.awaitRun(passedId).completion().outcome()).isEqualTo(Outcome.PASS);
             checkLaterPass(browser);
+            checkBuildList(browser, build);
             checkCancellationOfRunningRun(browser, lab, submitRun(lab, build, 3));
             checkNarrowWindow(browser);
             lab.killNode(LabFixture.AGENT);
@@ -65,6 +67,8 @@ class LabPageTest {
             assertThat(browser.driver.getPageSource()).doesNotContain(failedId);
             signIn(browser, lab.loadClientConfig("blue").token());
             browser.awaitText("#history", "None.");
+            browser.clickElement("//a[.='Builds']");
+            browser.awaitText("#builds", "None.");
             browser.driver.get(url + "#/runs/" + failedId);
             browser.awaitText("#not-found", "does not exist");
             assertThat(browser.findElement("#error").isDisplayed()).isFalse();
@@ -136,6 +140,16 @@ class LabPageTest {
         browser.clickElement("//a[@id='home']");
         browser.awaitText("#history tr:has(.cancelled)", runId, "cancelled before it could be judged");
         browser.awaitText("#history", "cancelled before it started");
+    }
+
+    private static void checkBuildList(Browser browser, Build build) {
+        browser.clickElement("//a[.='Builds']");
+        browser.awaitText("#builds", MARKUP, "not certified", "A run proved a violation.");
+        browser.findElement("#builds input").sendKeys(build.buildDigest().toUpperCase(Locale.ROOT), Keys.ENTER);
+        browser.driver.navigate().refresh();
+        browser.awaitText("#builds", "3 in all");
+        browser.findElement("#builds input").sendKeys("other", Keys.ENTER);
+        browser.awaitText("#builds", "None.");
     }
 
     private static void checkNarrowWindow(Browser browser) {

@@ -2,10 +2,12 @@ package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.lab.api.BuildHistory;
+import dev.effectcert.lab.api.BuildSummary;
 import dev.effectcert.lab.api.RunPage;
 import dev.effectcert.lab.api.RunQuery;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
+import dev.effectcert.lab.api.Submission;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RunRecord;
@@ -16,7 +18,9 @@ import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.verdict.Outcome;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -79,12 +83,55 @@ public final class TeamRuns {
                         runs.stream().limit(RunQuery.DEFAULT_LIMIT), failedRuns.limit(RunQuery.DEFAULT_LIMIT))
                 .distinct()
                 .toList();
+        return new BuildHistory(buildDigest, summarizeBuild(runs).outcome(), runs.size(), describeRuns(listedRuns));
+    }
+
+    /** Lists the newest builds whose engine, version, team or digest contains {@code search}, in any letter case. */
+    public List<BuildSummary> listBuilds(String search) {
+        return store
+                .listRunsBefore(null)
+                .filter(this::isVisible)
+                .collect(Collectors.groupingBy(
+                        run -> run.spec().submission().buildDigest(), LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .filter(runs ->
+                        runs.stream().anyMatch(run -> matchesSearch(run.spec().submission(), search)))
+                .limit(RunQuery.DEFAULT_LIMIT)
+                .map(TeamRuns::summarizeBuild)
+                .toList();
+    }
+
+    private static boolean matchesSearch(Submission submission, String search) {
+        return String.join(
+                        " ",
+                        submission.engine(),
+                        Objects.toString(submission.engineVersion(), ""),
+                        submission.team(),
+                        submission.buildDigest())
+                .toLowerCase(Locale.ROOT)
+                .contains(search.strip().toLowerCase(Locale.ROOT));
+    }
+
+    /** {@code runs} are newest first. A pass with a rerun is one that an upgrade has outdated. */
+    static BuildSummary summarizeBuild(List<RunRecord> runs) {
         Outcome outcome = runs.stream()
                 .map(RunRecord::getOutcome)
                 .filter(Objects::nonNull)
                 .min(Comparator.comparingInt(OUTCOME_PRECEDENCE::indexOf))
                 .orElse(null);
-        return new BuildHistory(buildDigest, outcome, runs.size(), describeRuns(listedRuns));
+        boolean hasCertificate = runs.stream()
+                .filter(run -> run.getState() == RunState.FINISHED)
+                .map(run -> Objects.requireNonNull(run.completion()))
+                .anyMatch(
+                        result -> result.outcome() == Outcome.PASS && result.certifying() && result.rerunId() == null);
+        RunSpec newest = runs.getFirst().spec();
+        return new BuildSummary(
+                newest.submission(),
+                newest.queuedAt(),
+                runs.size(),
+                outcome,
+                hasCertificate && outcome == Outcome.PASS);
     }
 
     private boolean isVisible(RunRecord run) {

@@ -16,6 +16,7 @@ import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** The routes of the lab API, which {@code docs/lab-api.md} describes. */
@@ -52,6 +53,11 @@ final class ApiRoutes {
                 HttpMethod.GET,
                 "/builds/:buildDigest",
                 call -> call.getRuns().getHistory(call.http().getPathParameter("buildDigest")));
+        server.addJsonRoute(
+                HttpMethod.GET,
+                "/builds",
+                call -> call.getRuns()
+                        .listBuilds(Objects.requireNonNullElse(call.http().getQueryParameter("search"), "")));
         server.addJsonRoute(HttpMethod.POST, "/runs", ApiRoutes::submitRun);
         server.addJsonRoute(HttpMethod.GET, "/runs", call -> call.getRuns().listRuns(parseQuery(call.http())));
         server.addJsonRoute(

@@ -15,7 +15,16 @@ public final class WebPage {
     private static final String INDEX_FILE = "index.html";
     private static final String FRAME_FILE = "frame.html";
     private static final List<String> FILES = List.of(
-            INDEX_FILE, FRAME_FILE, "lab.css", "api.js", "dom.js", "main.js", "overview.js", "run-view.js", "runs.js");
+            INDEX_FILE,
+            FRAME_FILE,
+            "lab.css",
+            "api.js",
+            "builds.js",
+            "dom.js",
+            "main.js",
+            "overview.js",
+            "run-view.js",
+            "runs.js");
 
     // With Trusted Types and no policy, the browser refuses to parse any string as markup or script.
     private static final String PAGE_POLICY =

@@ -107,6 +107,14 @@ export function fetchFiles(runId) {
 }
 
 /**
+ * @param {string} search
+ * @returns {Promise<BuildSummary[]>}
+ */
+export function fetchBuilds(search) {
+  return fetchJson(["builds"], { search });
+}
+
+/**
  * @param {string} buildDigest
  * @returns {Promise<BuildHistory>}
  */

@@ -1,6 +1,7 @@
 import { ApiError, describeError, fetchLab, getToken, removeToken, storeToken } from "./api.js";
+import { loadBuildList, loadBuildView } from "./builds.js";
 import { createSection, getElement, updateChildren } from "./dom.js";
-import { loadBuildView, loadLabView, loadTeamView } from "./overview.js";
+import { loadLabView, loadTeamView } from "./overview.js";
 import { loadRunView } from "./run-view.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -15,16 +16,16 @@ let generation = 0;
 function loadView(lab) {
   const [path = "", query] = location.hash.split("?");
   const [, view, id = ""] = path.split("/").map(decodeURIComponent);
-  const paging = Object.fromEntries(new URLSearchParams(query));
+  const parameters = Object.fromEntries(new URLSearchParams(query));
   switch (view) {
     case "runs":
-      return loadRunView(id, paging.file);
+      return loadRunView(id, parameters.file);
     case "builds":
-      return loadBuildView(id);
+      return id ? loadBuildView(id) : loadBuildList(parameters.search ?? "");
     case "teams":
-      return loadTeamView(id, paging);
+      return loadTeamView(id, parameters);
     default:
-      return loadLabView(lab, paging);
+      return loadLabView(lab, parameters);
   }
 }
 

@@ -1,4 +1,4 @@
-import { fetchBuild, fetchRuns } from "./api.js";
+import { fetchRuns } from "./api.js";
 import { createBadge, createElement, createSection, createTable } from "./dom.js";
 import { createHistoryTable, createProgress, fetchFailedDigests, RUN_COLUMNS } from "./runs.js";
 
@@ -37,33 +37,6 @@ export async function loadLabView(lab, paging) {
  */
 export async function loadTeamView(team, paging) {
   return [createElement("section", createElement("h1", `Team ${team}`)), ...(await loadRunSections({ team }, paging))];
-}
-
-/**
- * @param {string} buildDigest
- * @returns {Promise<HTMLElement[]>}
- */
-export async function loadBuildView(buildDigest) {
-  const { outcome, runs } = await fetchBuild(buildDigest);
-  const isCertified = runs.some(({ completion }) => completion?.outcome === "pass" && completion.certifying);
-  return [
-    createElement(
-      "section",
-      [
-        createElement("h1", [createBadge(outcome ?? "no verdict"), " Build"]),
-        createElement("code", buildDigest),
-        outcome === "fail" &&
-          createElement("p", "A run proved a violation in this build. No pass of another run changes that.", {
-            className: "notice fail",
-          }),
-        outcome === "pass" &&
-          !isCertified &&
-          createElement("p", "No listed pass used a certifying profile.", { className: "notice" }),
-      ],
-      { id: "build" },
-    ),
-    createSection("history", "Runs", createHistoryTable(runs, new Set())),
-  ];
 }
 
 /**

@@ -3,6 +3,10 @@ import { createBadge, createElement, createLink, createTable, createTime } from 
 
 const SHORT_DIGEST_LENGTH = 19;
 const BUILD_CACHE_MS = 30_000;
+const STAGES =
+  "starting services hosts controls races scenarios service-restarts load healing quiet judging publishing reporting".split(
+    " ",
+  );
 
 let buildCache = { key: "", failedDigests: /** @type {Set<string>} */ (new Set()) };
 
@@ -10,18 +14,20 @@ let buildCache = { key: "", failedDigests: /** @type {Set<string>} */ (new Set()
 export const RUN_COLUMNS = {
   Run: (run) => [createLink("runs", run.runId), createElement("small", createTime(run.queuedAt))],
   Team: (run) => createLink("teams", run.submission.team),
-  Build: ({ submission }) => [
-    createEngineName(submission),
-    createElement(
-      "small",
-      createLink(
-        "builds",
-        submission.buildDigest,
-        createElement("code", submission.buildDigest.slice(0, SHORT_DIGEST_LENGTH)),
-      ),
-    ),
-  ],
+  Build: (run) => createBuildName(run.submission),
 };
+
+/**
+ * @param {Submission} submission
+ * @returns {Content}
+ */
+export function createBuildName(submission) {
+  const shortDigest = createElement("code", submission.buildDigest.slice(0, SHORT_DIGEST_LENGTH));
+  return [
+    createEngineName(submission),
+    createElement("small", createLink("builds", submission.buildDigest, shortDigest)),
+  ];
+}
 
 /**
  * @param {Submission} submission
@@ -81,7 +87,7 @@ export function createProgress({ progress, submission, problem, cancelRequested 
   return [
     progress && [
       createBadge(progress.stage, "running"),
-      createElement("progress", [], { max: submission.steps, value: progress.counts.effects }),
+      createElement("progress", [], { max: STAGES.length, value: countFinishedStages(progress, submission) }),
       progress.quietRemaining
         ? `${formatDuration(progress.quietRemaining)} of quiet window left`
         : `${progress.counts.effects.toLocaleString()} of ${submission.steps.toLocaleString()} effects`,
@@ -94,6 +100,18 @@ export function createProgress({ progress, submission, problem, cancelRequested 
     cancelRequested && createElement("small", "Cancellation was requested."),
     problem && createElement("p", problem, { className: "notice blocked" }),
   ];
+}
+
+/**
+ * @param {RunProgress} progress
+ * @param {Submission} submission
+ * @returns {number} with the finished share of the load
+ */
+function countFinishedStages({ stage, counts }, submission) {
+  return (
+    STAGES.indexOf(stage === "aborting" ? "judging" : stage) +
+    (stage === "load" ? counts.effects / submission.steps : 0)
+  );
 }
 
 /**

@@ -68,6 +68,13 @@ interface BuildHistory {
   outcome?: Outcome;
   runs: RunStatus[];
 }
+interface BuildSummary {
+  submission: Submission;
+  lastQueuedAt: string;
+  runCount: number;
+  outcome?: Outcome;
+  certified: boolean;
+}
 interface ResultFile {
   path: string;
   bytes: number;

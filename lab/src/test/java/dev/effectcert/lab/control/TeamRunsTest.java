@@ -1,0 +1,40 @@
+package dev.effectcert.lab.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.queue.Allocation;
+import dev.effectcert.lab.queue.RegistryFixture;
+import dev.effectcert.lab.queue.RunArchives;
+import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.verdict.Outcome;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TeamRunsTest {
+    private static final RunRecord CERTIFYING_PASS = createRun(Outcome.PASS, true, null);
+
+    @Test
+    void shouldCertifyBuildOnlyForACurrentCertifyingPassWithoutAnyFailure() {
+        assertThat(isCertified(createRun(Outcome.RUNNER_BLOCKED, true, null), CERTIFYING_PASS))
+                .isTrue();
+        assertThat(isCertified(CERTIFYING_PASS, createRun(Outcome.FAIL, false, null)))
+                .isFalse();
+        assertThat(isCertified(createRun(Outcome.PASS, false, null), createRun(Outcome.BLOCKED, true, null)))
+                .isFalse();
+        assertThat(isCertified(createRun(Outcome.PASS, true, "rerun"))).isFalse();
+    }
+
+    private static boolean isCertified(RunRecord... runs) {
+        return TeamRuns.summarizeBuild(List.of(runs)).certified();
+    }
+
+    private static RunRecord createRun(Outcome outcome, boolean isCertifying, String rerunId) {
+        return RunRecord.createQueued(RegistryFixture.createSpec("run", "red", "", ""))
+                .withAllocation(new Allocation(Instant.EPOCH, List.of(), 1))
+                .withCompletion(
+                        new RunArchives.Archive("", 0),
+                        new Completion(Instant.EPOCH, outcome, isCertifying, "", "", null, rerunId, List.of()));
+    }
+}
