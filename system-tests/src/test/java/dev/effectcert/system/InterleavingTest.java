@@ -192,7 +192,9 @@ class InterleavingTest {
         long startNs = evidence.getFirstTimeNs(PhaseStarted.class, event -> event.phase() == Phase.LOAD);
         int inFlightCount = 0;
         var submittedLengths = new IntSummaryStatistics();
-        for (var record : evidence.listEvents(WorkflowEvent.class, event -> event.workflow() >= first.index())) {
+        for (var record : evidence.listEvents(
+                WorkflowEvent.class,
+                event -> event.workflow() >= first.index() && !(event instanceof WorkflowEvent.WorkflowNamed))) {
             if (!(record.event() instanceof WorkflowSubmitted)) {
                 inFlightCount--;
                 continue;
