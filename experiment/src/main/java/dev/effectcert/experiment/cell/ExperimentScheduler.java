@@ -24,9 +24,9 @@ import java.util.stream.Gatherers;
  * traces a fault, and runs all pairs that begin with it.
  */
 final class ExperimentScheduler {
-    static final int MAX_TRACE_ATTEMPTS = 3;
-    static final int MAX_REQUIRED_ATTEMPTS = 6;
-    static final int MAX_OPTIONAL_ATTEMPTS = 2;
+    private static final int MAX_TRACE_ATTEMPTS = 3;
+    private static final int MAX_REQUIRED_ATTEMPTS = 6;
+    private static final int MAX_OPTIONAL_ATTEMPTS = 2;
     // A record must fit a batch of the witness.
     private static final int EXPERIMENTS_PER_RECORD = 32;
 
