@@ -12,7 +12,7 @@ public final class ProfileOption {
     @Option(
             names = "--profile",
             paramLabel = "PROFILE",
-            description = "certification (the default), quick, or the path of a profile file.")
+            description = "certification (the default), thorough, quick, or the path of a profile file.")
     String profile = Profiles.CERTIFICATION;
 
     public String getProfile() {

@@ -89,10 +89,12 @@ public record Profile(
     /**
      * The experiments on cells.
      *
-     * @param enabled whether every single fault runs
+     * @param enabled whether any run
      * @param pairsPerFault with how many second faults each single fault is paired
+     * @param samplePercent the seeded share of the enumerated experiments that runs
+     *
      */
-    public record Experiments(boolean enabled, int pairsPerFault) {}
+    public record Experiments(boolean enabled, int pairsPerFault, int samplePercent) {}
 
     /**
      * The windows and timeouts of the harness.

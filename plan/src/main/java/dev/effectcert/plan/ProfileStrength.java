@@ -53,6 +53,7 @@ final class ProfileStrength {
             profile -> profile.load().payloadBytes(),
             profile -> profile.races().widths(),
             Profile::timingBounds,
+            profile -> profile.findExperiments().map(Profile.Experiments::samplePercent),
             // More skew leaves most hosts idle.
             profile -> profile.load().hotKeySkew(),
             // An overloaded engine stalls, and a stall can explain a repeat.

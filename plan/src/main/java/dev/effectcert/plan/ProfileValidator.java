@@ -29,9 +29,10 @@ final class ProfileValidator {
         validateLoad(profile.load());
         validateRaces(profile.races());
         validateFaults(profile.faults());
-        profile.findExperiments()
-                .ifPresent(experiments ->
-                        checks.requireRange("experiments.pairsPerFault", experiments.pairsPerFault(), 0, 1000));
+        profile.findExperiments().ifPresent(experiments -> {
+            checks.requireRange("experiments.pairsPerFault", experiments.pairsPerFault(), 0, 1000);
+            checks.requireRange("experiments.samplePercent", experiments.samplePercent(), 1, 100);
+        });
         validateWindows(profile.windows());
         validateTimingBounds(profile.timingBounds());
     }

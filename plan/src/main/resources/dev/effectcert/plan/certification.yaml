@@ -25,8 +25,9 @@ faults:
   loadPartitions: 20
   minimumHits: 20
 experiments:
-  enabled: false
-  pairsPerFault: 1
+  enabled: true
+  pairsPerFault: 4
+  samplePercent: 100
 windows:
   quietFloor: 300s
   drainDeadline: 300s

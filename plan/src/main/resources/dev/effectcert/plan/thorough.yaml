@@ -27,6 +27,7 @@ faults:
 experiments:
   enabled: true
   pairsPerFault: 1
+  samplePercent: 100
 windows:
   quietFloor: 5s
   drainDeadline: 15s

@@ -33,7 +33,7 @@ class ProfileStrengthTest {
     @MethodSource("listSettings")
     void shouldAcceptOnlyStricterChange(String setting) {
         boolean isStricterWhenHigher = setting.matches(
-                "/steps|/load/offeredRate|.*/minimum(Proven.*|Hits)|/windows/(quietFloor|barrierTimeout|progressTimeout)");
+                "/steps|.*/pairsPerFault|/load/offeredRate|.*/minimum(Proven.*|Hits)|/windows/(quietFloor|barrierTimeout|progressTimeout)");
         boolean isStricterWhenLower = setting.matches("/windows/(redeliverySlack|drainDeadline)");
         assertThat(isAtLeastBaseline(setting, 1)).isEqualTo(isStricterWhenHigher);
         assertThat(isAtLeastBaseline(setting, -1)).isEqualTo(isStricterWhenLower);
@@ -42,6 +42,7 @@ class ProfileStrengthTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             false | workflows: 1900000
+            false | experiments: {enabled: false}
             true  | workflows: 100000, steps: 4000000
             false | workflows: 100000, steps: 4000000, hosts: 400, load: {offeredRate: 160000}
             false | workflows: 100000, steps: 4000000, hosts: 400, faults: {loadCrashes: 40, loadPauses: 40, loadPartitions: 40}
@@ -64,14 +65,13 @@ class ProfileStrengthTest {
     }
 
     static Stream<String> listSettings() {
-        return listLeaves(
-                "", Json.MAPPER.<ObjectNode>valueToTree(BASELINE).remove(List.of("name", "guarantees", "experiments")));
+        return listLeaves("", Json.MAPPER.<ObjectNode>valueToTree(BASELINE).remove(List.of("name", "guarantees")));
     }
 
     private static Stream<String> listLeaves(String pointer, JsonNode node) {
         return node.isObject()
                 ? node.propertyStream().flatMap(entry -> listLeaves(pointer + "/" + entry.getKey(), entry.getValue()))
-                : Stream.of(pointer);
+                : Stream.of(pointer).filter(_ -> !node.isBoolean());
     }
 
     private static boolean isAtLeastBaseline(String setting, int change) {

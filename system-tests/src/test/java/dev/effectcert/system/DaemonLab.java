@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 /** Three witness daemons and two agent daemons from a config file, for tests that act as the coordinator. */
 final class DaemonLab implements AutoCloseable {
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(1);
+    private static final String PROFILE = "{extends: quick, races: {widths: {2: 1, 4: 1}}}";
     private static final Path ENGINE_DIRECTORY = CommandProcess.LAUNCHER.resolveSibling("engines/reference");
 
     private final Credentials credentials = Credentials.generateRandom();
@@ -59,8 +60,8 @@ final class DaemonLab implements AutoCloseable {
                       - {name: w1, address: "%s", dataDirectory: w1}
                       - {name: w2, address: "%s", dataDirectory: w2}
                 agents:
-                  - {name: a0, address: "%s", dataDirectory: a0}
-                  - {name: a1, address: "%s", dataDirectory: a1}
+                  - {name: a0, address: "%s", dataDirectory: a0, maxCellsPerRun: 3}
+                  - {name: a1, address: "%s", dataDirectory: a1, maxCellsPerRun: 3}
                 """.formatted(addresses.toArray()) + extraConfig);
         for (String node : List.of(
                 "witness --name w0", "witness --name w1", "witness --name w2", "agent --name a0", "agent --name a1")) {
@@ -70,12 +71,15 @@ final class DaemonLab implements AutoCloseable {
 
     /** Describes a run of the reference engine whose races are narrow enough to give each agent a host group. */
     RunRegistration createRegistration() throws IOException {
-        return createRegistration("run-1", ENGINE_DIRECTORY.resolve("engine.yaml"));
+        return createRegistration(PROFILE);
     }
 
-    private RunRegistration createRegistration(String runId, Path manifestFile) throws IOException {
-        Path profile =
-                Files.writeString(directory.resolve("profile.yaml"), "{extends: quick, races: {widths: {2: 1, 4: 1}}}");
+    RunRegistration createRegistration(String profileYaml) throws IOException {
+        return createRegistration("run-1", ENGINE_DIRECTORY.resolve("engine.yaml"), profileYaml);
+    }
+
+    private RunRegistration createRegistration(String runId, Path manifestFile, String profileYaml) throws IOException {
+        Path profile = Files.writeString(directory.resolve("profile.yaml"), profileYaml);
         Manifest manifest = Manifests.load(manifestFile);
         RunDescription run =
                 new RunDescription(runId, "test", "sha256:0", 4, manifest, Profiles.load(profile.toString()), 2, 1, 1);
@@ -104,7 +108,7 @@ final class DaemonLab implements AutoCloseable {
                 manifestFile.toString(),
                 manifestFile.getParent(),
                 Files.createDirectory(directory.resolve("out-" + runId)));
-        return new RunExecution(context, createRegistration(runId, manifestFile), files, _ -> {});
+        return new RunExecution(context, createRegistration(runId, manifestFile, PROFILE), files, _ -> {});
     }
 
     /** Lists the daemons and their descendants. */

@@ -47,7 +47,9 @@ public record SyntheticRun(RunDescription description, BitSet duplicatedSteps, B
                 new HostSpec(List.of("false"), Map.of(), 16, second),
                 List.of());
         Profile profile = Profiles.parseYaml(
-                "bench judge", "{steps: %d, workflows: %d}".formatted(stepCount, stepCount / STEPS_PER_WORKFLOW));
+                "bench judge",
+                "{steps: %d, workflows: %d, experiments: {enabled: false}}"
+                        .formatted(stepCount, stepCount / STEPS_PER_WORKFLOW));
         SplittableRandom random = new SplittableRandom(seed);
         return new SyntheticRun(
                 new RunDescription(

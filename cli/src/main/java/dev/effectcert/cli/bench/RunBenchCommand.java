@@ -43,7 +43,7 @@ final class RunBenchCommand implements Callable<Integer> {
     @Option(
             names = "--profile",
             paramLabel = "PROFILE",
-            description = "certification (the default), quick, or the path of a profile file.")
+            description = "certification (the default), thorough, quick, or the path of a profile file.")
     String profile = Profiles.CERTIFICATION;
 
     @Option(names = "--seed", paramLabel = "N", description = "Selects the plan. Default: random.")

@@ -5,13 +5,16 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.cell.CellPool.Job;
+import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
@@ -48,7 +51,9 @@ final class ExperimentScheduler {
         if (run.replay() != null) {
             return planExperiments(cell, List.of(run.replay()), /* isRequired= */ true);
         }
-        List<Experiment> bases = Enumerator.listBases(run.manifest(), getPairsPerFault()).stream()
+        List<Experiment> bases = Enumerator.listBases(
+                        run.manifest(), getSettings().pairsPerFault())
+                .stream()
                 .filter(base -> base.injections().isEmpty() || isOwn(base))
                 .toList();
         bases.stream()
@@ -82,7 +87,8 @@ final class ExperimentScheduler {
 
     private List<Job<ExperimentCell>> planFromTrace(ExperimentCell cell, Trace trace) {
         List<Experiment> required = Enumerator.listRequired(run.manifest(), trace);
-        List<Experiment> pairs = Enumerator.listOptional(run.manifest(), trace, run.seed(), getPairsPerFault());
+        List<Experiment> pairs = Enumerator.listOptional(
+                run.manifest(), trace, run.seed(), getSettings().pairsPerFault());
         List<Job<ExperimentCell>> jobs =
                 new ArrayList<>(planExperiments(cell, selectOwn(trace, required), /* isRequired= */ true));
         jobs.addAll(planExperiments(cell, selectOwn(trace, pairs), /* isRequired= */ false));
@@ -122,16 +128,22 @@ final class ExperimentScheduler {
     }
 
     private List<Experiment> selectOwn(Trace trace, List<Experiment> experiments) {
-        return trace.base().injections().isEmpty()
-                ? experiments.stream().filter(this::isOwn).toList()
-                : experiments;
+        boolean isTracedByEveryAgent = trace.base().injections().isEmpty();
+        return experiments.stream()
+                .filter(experiment -> isSampled(experiment) && (!isTracedByEveryAgent || isOwn(experiment)))
+                .toList();
+    }
+
+    private boolean isSampled(Experiment experiment) {
+        return new SplittableRandom(run.seed() + HexFormat.fromHexDigitsToLong(experiment.computeId())).nextInt(100)
+                < getSettings().samplePercent();
     }
 
     private boolean isOwn(Experiment experiment) {
         return Math.floorMod(experiment.computeId().hashCode(), run.agentCount()) == agent;
     }
 
-    private int getPairsPerFault() {
-        return run.profile().findExperiments().orElseThrow().pairsPerFault();
+    private Profile.Experiments getSettings() {
+        return run.profile().findExperiments().orElseThrow();
     }
 }
