@@ -54,6 +54,8 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Effect"}}}
       responses:
         "204": {description: "The ack: a majority of replicas has stored this attempt. A retry gets the same ack."}
+        "429": {description: "An experiment refused the attempt, and its effect was not applied. Send it again."}
+        "503": {description: "Like 429."}
         "410": {$ref: "#/components/responses/Sealed"}
         4XX: {$ref: "#/components/responses/Refused"}
   /v1/claim-entries:

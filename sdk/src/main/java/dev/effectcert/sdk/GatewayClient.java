@@ -170,7 +170,7 @@ public class GatewayClient implements AutoCloseable {
     private static void checkResponse(String path, JsonConnection.Response response) throws IOException {
         if (!response.isSuccessful()) {
             String message = "POST " + path + " returned " + response.statusCode() + ": " + response.body();
-            if (response.statusCode() >= 500) {
+            if (response.statusCode() >= 500 || response.statusCode() == 429) {
                 throw new IOException(message);
             }
             throw new GatewayException(message, null);

@@ -87,6 +87,15 @@ class GatewayClientTest {
     }
 
     @Test
+    void shouldRetryAfterTooManyRequests() {
+        statusCodes.add(429);
+        try (GatewayClient client = createClient(LONG_TIMEOUT)) {
+            client.deliverEffect(EFFECT);
+        }
+        assertThat(requests).hasSize(2).containsOnly(formatRequest(Routes.EFFECTS, EFFECT));
+    }
+
+    @Test
     void shouldNotRetryRefusal() {
         statusCodes.add(410);
         try (GatewayClient client = createClient(LONG_TIMEOUT)) {
