@@ -1,5 +1,6 @@
 package dev.effectcert.registry;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,9 +30,17 @@ final class RaftSettings {
     private RaftSettings() {}
 
     static RaftProperties createProperties(Path directory) {
-        RaftProperties properties = new RaftProperties();
+        RaftProperties properties = new RaftProperties() {
+            // Ratis would split a configured path at each comma.
+            @Override
+            public List<File> getFiles(String name, List<File> defaultValue) {
+                return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                        ? List.of(directory.toFile())
+                        : super.getFiles(name, defaultValue);
+            }
+        };
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport.TransportType());
-        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
         configureTimeouts(properties);
         configureLog(properties);
         ThreadPool.setServerCached(properties, false);

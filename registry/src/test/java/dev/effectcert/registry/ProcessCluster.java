@@ -164,8 +164,9 @@ final class ProcessCluster implements AutoCloseable {
         }
     }
 
+    /** The comma is a separator in Ratis's settings. */
     Path getDisk(int index) {
-        return directory.resolve("member" + index);
+        return directory.resolve("member," + index);
     }
 
     List<Path> listFiles(int index, String namePattern) throws IOException {
