@@ -37,6 +37,10 @@ public record Fault(
         /** Every connection of the host to a service is reset. Planned only for {@code ownership: connection}. */
         RESET;
 
+        public boolean endsProcess() {
+            return this == CRASH || this == STOP;
+        }
+
         /** These land while the gateway holds the executor, and can cost it its step. The others land once it goes on. */
         public boolean interruptsExecutor() {
             return this == CRASH || this == PAUSE || this == PARTITION || this == RESET;

@@ -56,7 +56,7 @@ public final class ActiveFault {
     public void healFault(Runnable onReverted) {
         tasks.runInParallel(disruptions, disruption -> disruption.undo().run());
         Waits.awaitResult(confirmation);
-        if (fault.kind() != Fault.Kind.CRASH && fault.kind() != Fault.Kind.STOP) {
+        if (!fault.kind().endsProcess()) {
             // A slow health check must not lengthen the recorded fault, which can excuse a repeat.
             log.recordEnd(fault.id());
         }

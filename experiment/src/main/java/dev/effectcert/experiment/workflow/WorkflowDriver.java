@@ -31,6 +31,7 @@ public final class WorkflowDriver implements RaceDriver {
     private final WorkflowFactory factory;
     private final WorkflowClient client;
     private final List<WorkflowState> states;
+    private final BurstLimiter controls;
 
     /** Dispatches the first step of a workflow outside a race. */
     public interface Dispatcher {
@@ -43,6 +44,7 @@ public final class WorkflowDriver implements RaceDriver {
         this.progress = progress;
         this.dispatcher = dispatcher;
         plan = context.plan();
+        controls = new BurstLimiter(context.tasks());
         factory = new WorkflowFactory(plan, context.share().stepTokens());
         client = new WorkflowClient(context, deployment, factory, progress);
         states = plan.getWorkflows().stream().map(WorkflowState::new).toList();
@@ -157,6 +159,16 @@ public final class WorkflowDriver implements RaceDriver {
     }
 
     public void runWorkflow(int workflow) {
+        // A control is the first workflow of its host, which loads and compiles its code meanwhile.
+        if (!states.get(workflow).submitted
+                && states.get(workflow).workflow.purpose() == PlannedWorkflow.Purpose.CONTROL) {
+            controls.runTask(() -> startAndAwait(workflow));
+        } else {
+            startAndAwait(workflow);
+        }
+    }
+
+    private void startAndAwait(int workflow) {
         if (startWorkflow(workflow)) {
             awaitCompletion(workflow);
         }

@@ -15,7 +15,10 @@ import java.util.function.LongSupplier;
  * of a kind counts, because less load would not shorten the rest. Thread-safe.
  */
 final class LoadPacer implements CallListener {
-    private static final int INITIAL_WORKFLOWS_PER_HOST = 2;
+    private static final int MIN_LIMIT = 8;
+    /** Recorded waits are the tail of the latencies, so their bulk must stay well below the threshold. */
+    private static final int TARGETS_PER_THRESHOLD = 2;
+
     private static final int THRESHOLDS_PER_INTERVAL = 3;
     private static final double MAX_DELAYED_SHARE = 0.05;
     private static final double DECREASE_FACTOR = 0.7;
@@ -39,10 +42,10 @@ final class LoadPacer implements CallListener {
     LoadPacer(int hostCount, int maxWorkflowsPerHost, Duration delayThreshold, LongSupplier clockNs) {
         this.clockNs = clockNs;
         delayThresholdNs = delayThreshold.toNanos();
-        // With half of the hosts idle, the load is no longer what delays them.
-        minLimit = Math.ceilDiv(hostCount, 2);
         maxLimit = hostCount * maxWorkflowsPerHost;
-        limit = Math.min(maxLimit, hostCount * INITIAL_WORKFLOWS_PER_HOST);
+        // With half of the hosts idle, the load is no longer what delays them.
+        minLimit = Math.min(maxLimit, Math.max(MIN_LIMIT, hostCount / 2));
+        limit = Math.min(maxLimit, 2 * minLimit);
         intervalStartNs = clockNs.getAsLong();
     }
 
@@ -76,7 +79,7 @@ final class LoadPacer implements CallListener {
     @Override
     public synchronized void onCallAnswered(Call call, long latencyNs) {
         callCount++;
-        if (latencyNs - minLatenciesNs.merge(call, latencyNs, Math::min) >= delayThresholdNs) {
+        if (latencyNs - minLatenciesNs.merge(call, latencyNs, Math::min) >= delayThresholdNs / TARGETS_PER_THRESHOLD) {
             delayedCallCount++;
         }
         long nowNs = clockNs.getAsLong();

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.ScenarioResult;
 import dev.effectcert.evidence.scenario.ScenarioRecords;
 import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.workflow.BurstLimiter;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Scenario;
 import java.time.Duration;
@@ -29,12 +30,14 @@ public final class ScenarioRunner {
     private final RunContext context;
     private final List<Scenario> spares;
     private final ScenarioRecords records;
+    private final BurstLimiter restarts;
     private final Set<Scenario> endedScenarios = ConcurrentHashMap.newKeySet();
     private final Set<String> stagedNames = ConcurrentHashMap.newKeySet();
 
     public ScenarioRunner(RunComponents components) {
         this.components = components;
         context = components.context();
+        restarts = new BurstLimiter(context.tasks());
         records = new ScenarioRecords(context.share().run(), context.plan());
         spares = context.plan().getSpareRounds().stream()
                 .flatMap(this::selectOwnScenarios)
@@ -138,7 +141,7 @@ public final class ScenarioRunner {
                 return Optional.of("the %d scenarios before %s on hosts %d and %d did not reach their anchors"
                         .formatted(timeoutCount, scenario.name(), scenario.owner(), scenario.rival()));
             }
-            new ScenarioScript(components, scenario).runScenario();
+            new ScenarioScript(components, scenario, restarts).runScenario();
             ScenarioResult result = recordResult(scenario);
             timeoutCount = result == ScenarioResult.ANCHOR_NOT_REACHED && !isComplete(scenario) ? timeoutCount + 1 : 0;
         }

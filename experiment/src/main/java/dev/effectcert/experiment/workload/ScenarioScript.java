@@ -2,6 +2,7 @@ package dev.effectcert.experiment.workload;
 
 import dev.effectcert.experiment.fault.ActiveFault;
 import dev.effectcert.experiment.fault.Breakpoint;
+import dev.effectcert.experiment.workflow.BurstLimiter;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Fault.Anchor;
 import dev.effectcert.plan.Plan;
@@ -21,14 +22,16 @@ final class ScenarioScript {
     private final RunComponents components;
     private final Scenario scenario;
     private final ScenarioActions actions;
+    private final BurstLimiter restarts;
     private final Plan plan;
     private final Timings timings;
 
     private Optional<RequestProfile> profile = Optional.empty();
 
-    ScenarioScript(RunComponents components, Scenario scenario) {
+    ScenarioScript(RunComponents components, Scenario scenario, BurstLimiter restarts) {
         this.components = components;
         this.scenario = scenario;
+        this.restarts = restarts;
         actions = new ScenarioActions(components, scenario);
         plan = components.context().plan();
         timings = plan.getManifest().timings();
@@ -92,7 +95,7 @@ final class ScenarioScript {
     }
 
     private void restartRival(Breakpoint gate) {
-        components.faults().injectFault(getFault(), gate).ifPresent(ActiveFault::healFault);
+        components.faults().injectFault(getFault(), gate).ifPresent(this::healFault);
         actions.applyHold(ScenarioHold.createForRestart(plan));
     }
 
@@ -138,10 +141,18 @@ final class ScenarioScript {
         anchor.flatMap(breakpoint -> components.faults().injectFault(fault, breakpoint))
                 .ifPresent(active -> {
                     holdFault(fault, active, anchor.orElseThrow(), releaseOwner);
-                    active.healFault();
+                    healFault(active);
                 });
         releaseOwner.run();
         return anchor;
+    }
+
+    private void healFault(ActiveFault active) {
+        if (getFault().kind().endsProcess()) {
+            restarts.runTask(active::healFault);
+        } else {
+            active.healFault();
+        }
     }
 
     private void holdFault(Fault fault, ActiveFault active, Breakpoint anchor, Runnable releaseOwner) {

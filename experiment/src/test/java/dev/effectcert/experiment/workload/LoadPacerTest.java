@@ -21,7 +21,7 @@ class LoadPacerTest {
     @Test
     void shouldReachTheProfileLimitOnAFastMachine() {
         assertThat(runIntervals(10, count -> count / 100))
-                .startsWith(2 * HOST_COUNT)
+                .startsWith(HOST_COUNT)
                 .endsWith(MAX_IN_FLIGHT)
                 .isSorted();
     }
@@ -32,11 +32,11 @@ class LoadPacerTest {
     }
 
     @Test
-    void shouldKeepTheQueueingDelayOfASmallMachineNearTheThreshold() {
+    void shouldKeepTheQueueingDelayOfASmallMachineNearHalfTheThreshold() {
         pacer.onCallAnswered(Call.STATUS, 0);
 
-        // 1,000 workflows in flight give a delay of 100 ms.
-        assertThat(runIntervals(60, count -> count / 10).subList(10, 60))
+        // 1,000 workflows in flight give a delay of 50 ms.
+        assertThat(runIntervals(60, count -> count / 20).subList(10, 60))
                 .allMatch(count -> count > 650 && count < 1150);
     }
 
@@ -54,7 +54,7 @@ class LoadPacerTest {
             endInterval(1);
         }
 
-        assertThat(runIntervals(1, _ -> 1)).containsExactly(2 * HOST_COUNT);
+        assertThat(runIntervals(1, _ -> 1)).containsExactly(HOST_COUNT);
     }
 
     /** Replaces all workflows in each interval, and returns how many were in flight. */
