@@ -10,7 +10,6 @@
 <details class="finding" open="${expanded}">
   <summary>
     <b>${view.getFinding().id()}</b> <code>${view.getFinding().reason().getCode()}</code>
-    @if(view.history().cause() != null)<b>${view.history().cause().getTitle()}.</b>@endif
     ${view.getFinding().message()}
   </summary>
   @template.story(view, report)
@@ -52,6 +51,9 @@
   <dl>
     @if(!view.getFinding().records().isEmpty())
       <dt>Cited records</dt><dd><code>${view.getFinding().records().toString()}</code></dd>
+    @endif
+    @if(!view.history().listLogFiles().isEmpty())
+      <dt>Engine's output</dt><dd><code>${String.join(" ", view.history().listLogFiles())}</code></dd>
     @endif
     @if(!view.history().plannedStep().isEmpty())
       <dt>Full history</dt><dd><code>${RunCommands.formatExplain(report.commands().outputDirectory(), view.getFinding())}</code></dd>

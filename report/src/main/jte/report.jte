@@ -47,10 +47,15 @@
   @for(HtmlReport.Section section : report.sections())
     <section id="${section.result().id().getCode()}" class="${section.result().status().getCode()}">
       <h2>${section.result().id().getCode()} <span class="badge">${section.result().status().getCode()}</span></h2>
-      <p>${section.result().message()}</p>
+      @if(section.findings().getFirst().history().cause() == null)
+        <p>${section.result().message()}</p>
+      @endif
       <p class="muted">Findings shown: ${section.findings().size()} of ${Formats.formatCount(section.result().findingCount())}.</p>
-      @for(FindingView view : section.findings())
-        @template.finding(view, view.equals(section.findings().getFirst()), report)
+      @for(var group : section.groupByCause().entrySet())
+        <h3>${group.getKey()}</h3>
+        @for(FindingView view : group.getValue())
+          @template.finding(view, view.equals(group.getValue().getFirst()), report)
+        @endfor
       @endfor
     </section>
   @endfor
@@ -59,7 +64,7 @@
     @template.experiments(report)
   @endif
 
-  @if(report.signature() != null)
+  @if(report.signature() != null && report.run().replay() == null)
     <section id="timeline">
       <h2>Timeline</h2>
       @if(report.charts() == null)

@@ -26,6 +26,8 @@
   dd { margin: 0; }
   dd ul { margin: 0; padding-left: 18px; }
   header dl { grid-template-columns: 124px 1fr; }
+  #detection-power table { width: auto; }
+  #detection-power :is(th, td) { padding: 0 20px 0 0; border: 0; }
   .story { font-size: 16px; }
   .command { user-select: all; }
   dt, .muted { color: var(--muted); }

@@ -25,7 +25,7 @@
     <dd>
       <bdi>${verdict.profile()}</bdi>, seed ${verdict.seed()}
       @if(!verdict.certifying())
-        <span class="badge inapplicable">not certifying: weaker than the certification profile</span>
+        <span class="badge inapplicable">not certifying: ${report.run().replay() == null ? "weaker than the certification profile" : "a replay of one experiment"}</span>
       @endif
     </dd>
     <dt>Time</dt>
@@ -39,16 +39,28 @@
     </dd>
     @if(verdict.detectionPower() != null)
       <dt>Detection power</dt>
-      <dd id="detection-power">${VerdictText.describeDetectionPower(verdict.detectionPower())}</dd>
+      <dd id="detection-power">
+        <table>
+          <tr><th>A synthetic duplicate</th><th class="number">fails</th><th class="number">blocks</th><th class="number">passes</th></tr>
+          @for(var kind : VerdictText.labelShares(verdict.detectionPower()))
+            <tr>
+              <td>${kind.getKey()}</td>
+              <td class="number">${Formats.formatShare(kind.getValue().fail())}</td>
+              <td class="number">${Formats.formatShare(kind.getValue().blocked())}</td>
+              <td class="number">${Formats.formatShare(kind.getValue().pass())}</td>
+            </tr>
+          @endfor
+        </table>
+      </dd>
     @endif
     @if(verdict.labStalls() != null)
       <dt>Lab stalls</dt><dd id="lab-stalls">${VerdictText.describeStalls(verdict.labStalls())}</dd>
     @endif
   </dl>
-  @if(verdict.outcome() == Outcome.PASS)
+  @if(verdict.outcome() == Outcome.PASS && report.run().replay() == null)
     <dl id="meaning">
       <dt>The promise</dt><dd>${VerdictText.describePromise(report.run().manifest())}</dd>
-      <dt>The receiver must</dt><dd>${VerdictText.describeReceiverDuty(verdict.guarantee())}</dd>
+      <dt>Receiver's duty</dt><dd>${VerdictText.describeReceiverDuty(verdict.guarantee())}</dd>
       <dt>In this run</dt><dd>${VerdictText.describeRepeats(verdict.coverage())}</dd>
       @if(report.signature() != null)
         <dt>Not tested</dt>
@@ -64,7 +76,7 @@
       @template.story(first, report)
     </div>
   @endif
-  @if(report.signature() != null)
+  @if(report.signature() != null && report.run().replay() == null)
     <div class="counts">
       <div><b>${Formats.formatCount(verdict.counts().hosts())}</b>hosts</div>
       <div><b>${Formats.formatCount(verdict.counts().workflows())}</b>workflows</div>

@@ -46,7 +46,7 @@ record Certificate(
                 verdict.certifying(),
                 verdict.evidenceDigest(),
                 fileDigests,
-                Exclusions.listExclusions(verdict, run.manifest()),
+                Exclusions.listExclusions(verdict, run),
                 verdict.detectionPower(),
                 verdict.labStalls(),
                 verdict.programs(),

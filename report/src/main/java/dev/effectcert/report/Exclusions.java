@@ -1,5 +1,6 @@
 package dev.effectcert.report;
 
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Coverage;
@@ -12,7 +13,12 @@ final class Exclusions {
     private Exclusions() {}
 
     /** Lists what is particular to this run first. */
-    static List<String> listExclusions(Verdict verdict, Manifest manifest) {
+    static List<String> listExclusions(Verdict verdict, RunDescription run) {
+        if (run.replay() != null) {
+            return List.of("Anything but experiment %s, which was replayed alone."
+                    .formatted(run.replay().computeId()));
+        }
+        Manifest manifest = run.manifest();
         List<String> exclusions = new ArrayList<>();
         if (verdict.counts().experiments() == 0) {
             exclusions.add("Faults at each of the engine's own messages: no experiment landed in this run.");

@@ -53,8 +53,7 @@ public final class RunOutput {
         checkScheduleDigest(evidence, verdict.scheduleDigest());
         VerificationKey publicKey = key.getVerificationKey();
         HtmlReport.Signature signature = new HtmlReport.Signature(
-                publicKey.getFingerprint(),
-                Exclusions.listExclusions(verdict, evidence.getRun().manifest()));
+                publicKey.getFingerprint(), Exclusions.listExclusions(verdict, evidence.getRun()));
         writeReports(
                 outputDirectory,
                 verdict,

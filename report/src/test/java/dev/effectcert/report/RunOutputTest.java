@@ -58,6 +58,7 @@ class RunOutputTest {
                         "<text>effect 1</text>",
                         "<text>retry 1 &times;2</text>",
                         "mark repeat",
+                        "with no quiet window",
                         "effectcert explain out 0",
                         "effectcert run --engine 'team'\\''s build/engine.yaml' --profile quick --seed 1")
                 .doesNotContain("<script", "<img");

@@ -1,6 +1,7 @@
 package dev.effectcert.system;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -14,11 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What a variant's hosts wrote in their private logs. Nothing here comes from the evidence. */
+/** What a variant's hosts wrote in their private logs. Only the plan comes from the evidence. */
 final class GroundTruth {
     private static final Pattern FILE_NAME = Pattern.compile("ground-truth-(\\d+)-(\\d+)\\.jsonl");
 
@@ -39,10 +42,22 @@ final class GroundTruth {
 
     private final Map<String, Integer> stepsByToken = new HashMap<>();
     private final Map<String, Integer> stepsByDispatchId = new HashMap<>();
-    private final Plan plan;
+    private final Function<String, PlannedWorkflow> workflowsById;
 
     GroundTruth(Path logDirectory, Plan plan) throws IOException {
-        this.plan = plan;
+        this(logDirectory, id -> plan.getWorkflows().get(Integer.parseInt(id.replace("workflow-", ""))));
+    }
+
+    GroundTruth(Path logDirectory, CellEvidence cell) throws IOException {
+        this(
+                logDirectory,
+                cell.getPlan().getWorkflows().stream()
+                                .collect(Collectors.toMap(
+                                        workflow -> cell.getWorkflowId(workflow.index()), Function.identity()))::get);
+    }
+
+    private GroundTruth(Path logDirectory, Function<String, PlannedWorkflow> workflowsById) throws IOException {
+        this.workflowsById = workflowsById;
         List<Line> lines = readLines(logDirectory);
         lines.stream().filter(line -> line.getText("event").equals("start")).forEach(this::addStart);
         for (Line line : lines) {
@@ -104,8 +119,7 @@ final class GroundTruth {
     }
 
     private PlannedWorkflow getWorkflow(Line line) {
-        return plan.getWorkflows()
-                .get(Integer.parseInt(line.getText("workflowId").replace("workflow-", "")));
+        return workflowsById.apply(line.getText("workflowId"));
     }
 
     private Request parseRequest(Line line) {

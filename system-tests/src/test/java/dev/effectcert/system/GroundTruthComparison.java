@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.system.GroundTruth.Request;
 import dev.effectcert.verdict.Finding;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 final class GroundTruthComparison {
     private final Verdict verdict;
     private final GroundTruth truth;
+    private final boolean isReplay;
     private final Map<Request, Integer> witnessedCounts = new HashMap<>();
     private final Map<Requirement, List<Finding>> findings = new EnumMap<>(Requirement.class);
     private final List<Request> deliveredRequests;
@@ -34,7 +36,11 @@ final class GroundTruthComparison {
     private GroundTruthComparison(Path outputDirectory) throws IOException {
         RunEvidence evidence = new RunEvidence(outputDirectory);
         verdict = CommandProcess.readVerdict(outputDirectory);
-        truth = new GroundTruth(outputDirectory.resolve("logs"), evidence.plan);
+        Path logDirectory = outputDirectory.resolve("logs");
+        truth = evidence.source instanceof CellEvidence cell
+                ? new GroundTruth(logDirectory, cell)
+                : new GroundTruth(logDirectory, evidence.plan);
+        isReplay = evidence.source instanceof CellEvidence;
         for (var record :
                 evidence.listEvents(Attempt.class, attempt -> attempt.sender().isEngineHost())) {
             Attempt attempt = record.event();
@@ -69,6 +75,10 @@ final class GroundTruthComparison {
         truth.sendCounts.forEach((request, sendCount) -> assertThat(witnessedCounts.getOrDefault(request, 0))
                 .as("attempts of %s", request)
                 .isBetween(truth.ackCounts.getOrDefault(request, 0), sendCount));
+        // A verdict counts the attempts of the main deployment only.
+        if (isReplay) {
+            return;
+        }
         assertThat(verdict.counts().attempts())
                 .isEqualTo(witnessedCounts.values().stream()
                         .mapToLong(count -> count)
@@ -88,6 +98,7 @@ final class GroundTruthComparison {
                         Reason.REPEATED_EFFECT,
                         Reason.UNJUSTIFIED_REPEAT,
                         Reason.UNDETERMINED_REPEAT,
+                        Reason.REPEAT_DURING_LAB_NOISE,
                         Reason.EXPLAINED_REPEAT,
                         Reason.AVOIDABLE_REPEAT))
                 .as("repeated steps")

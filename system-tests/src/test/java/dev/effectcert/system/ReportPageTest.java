@@ -34,7 +34,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.By;
 import org.openqa.selenium.Point;
+import org.openqa.selenium.WebElement;
 
 @Tag("browser")
 class ReportPageTest {
@@ -67,6 +71,29 @@ class ReportPageTest {
             assertThat(browser.driver.executeScript("return performance.getEntriesByType('resource').length"))
                     .isEqualTo(0L);
             assertThat(browser.listConsoleMessages()).isEmpty();
+        }
+    }
+
+    /** 720 px is the printable width of A4. */
+    @ParameterizedTest
+    @CsvSource({"screen, 390", "print, 720"})
+    void shouldKeepDuplicateWithinNarrowPage(String media, int widthPx) throws IOException {
+        writeReport();
+
+        try (Browser browser = new Browser(directory)) {
+            browser.driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", media));
+            browser.driver.executeCdpCommand(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", widthPx, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+            browser.driver.get(directory.resolve("report.html").toUri().toString());
+
+            assertThat(browser.driver.findElements(By.cssSelector("header .mark.repeat")))
+                    .filteredOn(WebElement::isDisplayed)
+                    .map(WebElement::getRect)
+                    .singleElement()
+                    .matches(mark -> mark.getWidth() > 60 && mark.getX() + mark.getWidth() < widthPx);
+            assertThat((long) browser.driver.executeScript("return document.documentElement.scrollWidth"))
+                    .isLessThanOrEqualTo(widthPx);
         }
     }
 

@@ -3,9 +3,11 @@ package dev.effectcert.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.ScenarioResult;
@@ -19,17 +21,21 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** All records in a run's output directory, in memory. */
+/** All records in a run's output directory, in memory. Those of a replay are the records of its cell. */
 final class RunEvidence {
     final Bundle bundle;
+    final EvidenceSource source;
     final Plan plan;
     private final SortedMap<RecordId, EvidenceRecord> records = new TreeMap<>();
 
     RunEvidence(Path outputDirectory) throws IOException {
         bundle = Bundle.open(outputDirectory.resolve("evidence"));
-        plan = bundle.getPlan();
+        source = bundle.getRun().replay() == null
+                ? bundle
+                : CellEvidence.readCells(bundle).getFirst();
+        plan = source.getPlan();
         for (StreamId stream : bundle.getRun().listStreams()) {
-            assertThat(bundle.readStream(stream, record -> records.put(record.id(), record)))
+            assertThat(source.readStream(stream, record -> records.put(record.id(), record)))
                     .isEmpty();
         }
     }

@@ -5,6 +5,7 @@ import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -14,6 +15,8 @@ import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Precondition;
@@ -202,6 +205,36 @@ class ExperimentJudgeTest {
         assertThat(ExperimentShrinker.findSmallest(fromLoad, cells)).contains(SINGLE);
         assertThat(ExperimentShrinker.findSmallest(Finding.createForRun(Reason.LOST_EFFECT, ""), cells))
                 .isEmpty();
+    }
+
+    @Test
+    void shouldBlameTheEngineIfOnlyOneCellOverrunsTheDrainDeadline() {
+        startSingle()
+                .endExperiment()
+                .advanceTime(History.QUIET_MS + 16_000)
+                .submitWorkflow()
+                .sendEffect(A, "first")
+                .completeWorkflow();
+        history.addEvents(History.QUIET_MS + 17_000, 0, new DrainDeadlinePassed());
+
+        assertReason(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET);
+    }
+
+    @Test
+    void shouldKeepTheEndOfStartupError() {
+        history.addEvents(
+                0,
+                0,
+                new PhaseAbandoned(
+                        Phase.HOSTS, "host 0 exited\n" + "a line of its log\n".repeat(100) + "No such module"));
+
+        assertThat(history.judgeRun()
+                        .getResult(Requirement.DELIVERY_WORKS)
+                        .findings()
+                        .getFirst()
+                        .message())
+                .contains("host 0 exited")
+                .endsWith("No such module");
     }
 
     private CellScript startSingle() {

@@ -19,6 +19,7 @@ import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +47,18 @@ public record HtmlReport(
     private static final int MAX_HISTORIES = 16;
 
     /** The findings of one requirement. */
-    public record Section(RequirementResult result, List<FindingView> findings) {}
+    public record Section(RequirementResult result, List<FindingView> findings) {
+        /** Maps a sentence on each likely cause, or else on each reason, to its findings. */
+        public Map<String, List<FindingView>> groupByCause() {
+            return findings.stream()
+                    .collect(Collectors.groupingBy(
+                            view -> view.history().cause() == null
+                                    ? view.getFinding().reason().getDescription()
+                                    : view.history().cause().getTitle() + ".",
+                            LinkedHashMap::new,
+                            Collectors.toList()));
+        }
+    }
 
     public record Signature(String keyFingerprint, List<String> exclusions) {}
 

@@ -28,6 +28,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.StepEvent.Kind;
+import dev.effectcert.verdict.text.Messages;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,13 +80,14 @@ final class FaultDescriber {
                         stall.sender(),
                         Kind.FAULT,
                         "stall",
-                        "answered no health check for " + formatNanos(stall.durationNs()));
+                        "showed no sign of running for " + formatNanos(stall.durationNs()));
             case ServiceDelayed delay ->
                 new EventText(
                         delay.sender(),
                         Kind.FAULT,
                         "slow service",
-                        "waited for a service for " + formatNanos(delay.durationNs()));
+                        "waited for a reply to " + Messages.quoteId(delay.request()) + " for "
+                                + formatNanos(delay.durationNs()));
             case StatusDelayed delay ->
                 new EventText(
                         delay.sender(),

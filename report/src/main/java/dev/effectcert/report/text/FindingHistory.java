@@ -2,6 +2,8 @@ package dev.effectcert.report.text;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.history.StepHistories;
@@ -24,7 +26,7 @@ public record FindingHistory(
         String plannedStep,
         List<StepEvent> events,
         String story,
-        @Nullable RepeatCause cause) {
+        @Nullable LikelyCause cause) {
     public static FindingHistory createWithoutStep(Finding finding) {
         return new FindingHistory(finding, "", List.of(), "", null);
     }
@@ -68,14 +70,26 @@ public record FindingHistory(
         return histories;
     }
 
-    private static FindingHistory describeHistory(Finding finding, Plan plan, String plannedStep, StepHistory history) {
+    public static FindingHistory describeHistory(Finding finding, Plan plan, String plannedStep, StepHistory history) {
         List<StepEvent> events = StepDescriber.describeHistory(plan, history);
         return new FindingHistory(
                 finding,
                 plannedStep,
                 events,
                 StepNarrator.narrateHistory(plan, events),
-                RepeatDiagnosis.findCause(finding.reason(), plan, events).orElse(null));
+                LikelyCause.inferCause(finding.reason(), plan, history.step(), events)
+                        .orElse(null));
+    }
+
+    /** Lists the logs of the hosts that ran the step, relative to the output directory. */
+    public List<String> listLogFiles() {
+        String prefix = finding.cell() == null ? "" : "cell-" + finding.cell() + "-";
+        return events.stream()
+                .filter(event -> event.getEvent() instanceof DeliveryEvent || event.getEvent() instanceof GateEntered)
+                .flatMap(event -> event.hosts().stream())
+                .distinct()
+                .map(host -> "logs/%shost-%s.log".formatted(prefix, host))
+                .toList();
     }
 
     /** Returns whole lines for a terminal. */

@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** Infers a {@link RepeatCause} from what happened to a step between two of its executions. */
-public final class RepeatDiagnosis {
+/** Infers a {@link LikelyCause} from what happened to a step between two of its executions. */
+final class RepeatDiagnosis {
     private final Plan plan;
     private final List<StepEvent> events;
     private final StepExecution previous;
@@ -31,7 +31,7 @@ public final class RepeatDiagnosis {
     }
 
     /** Returns nothing unless {@code reason} is a forbidden repeat, of which {@code events} is the history. */
-    public static Optional<RepeatCause> findCause(Reason reason, Plan plan, List<StepEvent> events) {
+    static Optional<LikelyCause> findCause(Reason reason, Plan plan, boolean isBranched, List<StepEvent> events) {
         List<StepExecution> executions = StepExecution.listExecutions(
                 events.stream().map(StepEvent::getEvent).toList());
         if (executions.size() < 2 || (reason != Reason.REPEATED_EFFECT && reason != Reason.UNJUSTIFIED_REPEAT)) {
@@ -39,49 +39,51 @@ public final class RepeatDiagnosis {
         }
         // Losses excuse the earlier repeats first.
         int index = reason == Reason.REPEATED_EFFECT ? 1 : executions.size() - 1;
-        return Optional.of(new RepeatDiagnosis(plan, events, executions.get(index - 1), executions.get(index))
-                .inferCause(reason == Reason.UNJUSTIFIED_REPEAT));
+        LikelyCause cause = new RepeatDiagnosis(plan, events, executions.get(index - 1), executions.get(index))
+                .inferCause(reason == Reason.UNJUSTIFIED_REPEAT);
+        return Optional.of(
+                isBranched && cause == LikelyCause.NON_ATOMIC_CLAIM ? LikelyCause.BRANCH_SCHEDULED_TWICE : cause);
     }
 
-    private RepeatCause inferCause(boolean excusesLosses) {
+    private LikelyCause inferCause(boolean excusesLosses) {
         int owner = previous.executor().host();
         int repeater = repeat.executor().host();
         boolean isAfterCompletion = precedesRepeat(event -> event.getEvent() instanceof WorkflowCompleted);
         boolean hasOwnerCrashed = hasFault(owner, Fault.Kind.CRASH);
         if (previous.attempt().executionId().equals(repeat.attempt().executionId())) {
-            return RepeatCause.NEW_DELIVERY_ID;
+            return LikelyCause.NEW_DELIVERY_ID;
         }
         if (isBetweenStarts(event -> event.getEvent() instanceof WorkflowSubmitted)) {
-            return RepeatCause.START_NOT_IDEMPOTENT;
+            return LikelyCause.START_NOT_IDEMPOTENT;
         }
         if (isBetweenStarts(event ->
                         event.getEvent() instanceof HostExited && event.hosts().contains(repeater))
                 || hasFault(repeater, Fault.Kind.CRASH)
                 || hasFault(repeater, Fault.Kind.STOP)) {
             if (isAfterCompletion || excusesLosses || (owner != repeater && !hasOwnerCrashed)) {
-                return RepeatCause.STARTUP_RECOVERY;
+                return LikelyCause.STARTUP_RECOVERY;
             }
         }
         if (hasServiceCrashed() && (isAfterCompletion || !hasOwnerCrashed)) {
-            return RepeatCause.STORE_LOST_DATA;
+            return LikelyCause.STORE_LOST_DATA;
         }
         if (hasOwnerCrashed && !excusesLosses) {
-            return RepeatCause.RERUN_AFTER_CRASH;
+            return LikelyCause.RERUN_AFTER_CRASH;
         }
         if (hasFault(owner, Fault.Kind.STOP)) {
-            return RepeatCause.UNSAFE_DRAIN;
+            return LikelyCause.UNSAFE_DRAIN;
         }
         if (wasCutOff(repeater) || (wasCutOff(owner) && !isAfterCompletion)) {
-            return RepeatCause.MISSING_FENCE;
+            return LikelyCause.MISSING_FENCE;
         }
         if (precedesRepeat(
                 event -> event.getEvent() instanceof AckAnomaly || event.getEvent() instanceof AttemptRefused)) {
-            return RepeatCause.RETRY_RERUNS_BODY;
+            return LikelyCause.RETRY_RERUNS_BODY;
         }
-        return isAfterCompletion ? RepeatCause.SETTLED_STEP_RERUN : inferCauseWithoutFault();
+        return isAfterCompletion ? LikelyCause.SETTLED_STEP_RERUN : inferCauseWithoutFault();
     }
 
-    private RepeatCause inferCauseWithoutFault() {
+    private LikelyCause inferCauseWithoutFault() {
         long gapNs = events.get(repeat.startIndex()).offsetNs()
                 - events.get(previous.startIndex()).offsetNs();
         // No lease is as short as the stall threshold.
@@ -89,11 +91,11 @@ public final class RepeatDiagnosis {
             boolean isTakeover = previous.number() > 1
                     || events.subList(0, previous.startIndex()).stream()
                             .anyMatch(event -> event.getEvent() instanceof GateEntered);
-            return isTakeover ? RepeatCause.NON_ATOMIC_TAKEOVER : RepeatCause.NON_ATOMIC_CLAIM;
+            return isTakeover ? LikelyCause.NON_ATOMIC_TAKEOVER : LikelyCause.NON_ATOMIC_CLAIM;
         }
         return previous.effectIndex() < repeat.startIndex()
-                ? RepeatCause.SETTLED_STEP_RERUN
-                : RepeatCause.LEASE_NOT_RENEWED;
+                ? LikelyCause.SETTLED_STEP_RERUN
+                : LikelyCause.LEASE_NOT_RENEWED;
     }
 
     private boolean hasServiceCrashed() {

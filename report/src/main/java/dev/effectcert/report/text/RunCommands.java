@@ -47,11 +47,11 @@ public record RunCommands(String engine, Path outputDirectory) {
         return formatCommand("export", outputDirectory);
     }
 
-    /** Returns the {@code effectcert} command with {@code arguments} quoted for a POSIX shell. */
+    /** Returns the launcher, as the user invoked it, with {@code arguments} quoted for a POSIX shell. */
     public static String formatCommand(Object... arguments) {
-        return Stream.of(arguments)
+        return Stream.concat(Stream.of(System.getProperty("effectcert.command", "effectcert")), Stream.of(arguments))
                 .map(String::valueOf)
                 .map(word -> UNQUOTED_WORD.matcher(word).matches() ? word : "'" + word.replace("'", "'\\''") + "'")
-                .collect(Collectors.joining(" ", "effectcert ", ""));
+                .collect(Collectors.joining(" "));
     }
 }

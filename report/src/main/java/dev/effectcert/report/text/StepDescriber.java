@@ -16,6 +16,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent;
 import dev.effectcert.evidence.event.FaultEvent;
@@ -110,8 +111,8 @@ public final class StepDescriber {
                         refused.sender(),
                         Kind.FAULT,
                         "refused",
-                        "the receiver refused an attempt of executionId " + quoteText(refused.executionId()) + ": "
-                                + formatConstant(refused.refusal()));
+                        "the receiver refused an attempt of executionId " + quoteText(refused.executionId()) + " with "
+                                + describeRefusal(refused.refusal()));
             case WorkflowNamed named ->
                 new EventText(named.sender(), Kind.DETAIL, "named", "its links first carried the workflow's id");
             case ExperimentEvent experiment -> experiments.describeEvent(experiment);
@@ -136,6 +137,14 @@ public final class StepDescriber {
             case AgentStalled stall ->
                 new EventText(Kind.FAULT, "stall", "stalled for " + formatNanos(stall.durationNs()));
             default -> new EventText(Kind.DETAIL, "record", event.toString());
+        };
+    }
+
+    static String describeRefusal(Refusal refusal) {
+        return switch (refusal) {
+            case UNAVAILABLE -> "status 503";
+            case TOO_MANY_REQUESTS -> "status 429";
+            case CONNECTION_CLOSED -> "a closed connection";
         };
     }
 

@@ -69,6 +69,9 @@ public final class StepNarrator {
             texts.subList(MAX_CLAUSES / 2, texts.size() - MAX_CLAUSES / 2).clear();
             texts.add(MAX_CLAUSES / 2, "...");
         }
+        if (executions.isEmpty() && !texts.isEmpty()) {
+            texts.add("no effect of the step was ever applied");
+        }
         return texts.isEmpty() ? "" : Formats.capitalizeText(String.join("; ", texts)) + ".";
     }
 
@@ -90,7 +93,10 @@ public final class StepNarrator {
     private static String formatClause(Clause clause) {
         return clause.hosts().isEmpty() || clause.hosts().contains(StepEvent.SERVICES)
                 ? clause.text()
-                : Formats.formatHosts(clause.hosts()) + " " + clause.text();
+                : Formats.formatHosts(clause.hosts()) + " "
+                        + (clause.hosts().size() == 1
+                                ? clause.text()
+                                : clause.text().replaceFirst("^was ", "were "));
     }
 
     private String describeEvent(StepEvent event) {
@@ -101,7 +107,8 @@ public final class StepNarrator {
             case ClaimReported result when result.won() -> "won the claim";
             case GateEntered entry -> describeStart(event, entry.executionId());
             case Attempt attempt when event.kind() != StepEvent.Kind.RETRY -> describeEffect(event, attempt);
-            case AttemptRefused _ -> "had its attempt refused by the receiver";
+            case AttemptRefused refused ->
+                "had its attempt refused with " + StepDescriber.describeRefusal(refused.refusal());
             case AckAnomaly ack -> ack.outcome() == AckOutcome.LATE ? "" : "got no ack";
             case FaultStarted started -> describeFault(event, plan.getFaults().get(started.fault()));
             case HostExited exit when !exit.requested() -> "exited by itself";

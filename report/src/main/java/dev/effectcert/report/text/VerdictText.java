@@ -5,6 +5,9 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Verdict;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Puts the figures of a verdict into sentences for a reader who has not read the manual. */
 public final class VerdictText {
@@ -41,18 +44,23 @@ public final class VerdictText {
                         Formats.formatQuantity(coverage.explainedRepeatCount(), "step"),
                         coverage.explainedRepeatCount() == 0
                                 ? ""
-                                : "; for %s of them a retried write would have avoided it"
+                                : ", %s of them avoidably"
                                         .formatted(Formats.formatCount(coverage.avoidableRepeatCount())),
                         Formats.formatQuantity(coverage.abandonedStepCount(), "step"),
                         Formats.formatQuantity(coverage.retriesAbsorbed(), "time"));
     }
 
+    public static List<Map.Entry<String, Verdict.DetectionPower.Shares>> labelShares(Verdict.DetectionPower power) {
+        return List.of(
+                Map.entry("concurrent", power.concurrent()),
+                Map.entry("after a takeover", power.afterTakeover()),
+                Map.entry("after completion", power.afterCompletion()));
+    }
+
     public static String describeDetectionPower(Verdict.DetectionPower power) {
-        return "Synthetic duplicates that would have failed the run: concurrent %s, after a takeover %s, after completion %s"
-                .formatted(
-                        describeShares(power.concurrent()),
-                        describeShares(power.afterTakeover()),
-                        describeShares(power.afterCompletion()));
+        return labelShares(power).stream()
+                .map(kind -> kind.getKey() + " " + describeShares(kind.getValue()))
+                .collect(Collectors.joining(", ", "Synthetic duplicates that would have failed the run: ", ""));
     }
 
     private static String describeShares(Verdict.DetectionPower.Shares shares) {

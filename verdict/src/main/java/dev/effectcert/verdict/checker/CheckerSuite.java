@@ -5,6 +5,7 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Coverage;
@@ -102,7 +103,8 @@ public final class CheckerSuite {
     }
 
     private void checkCells(EvidenceSource source) {
-        cells = ExperimentJudge.judgeCells(source);
+        // If this fails, the main deployment can still prove a violation.
+        results.runCheck(Requirement.SINGLE_EFFECT, _ -> cells = ExperimentJudge.judgeCells(source));
         Predicate<Finding> isValid = createQuietFilter();
         cells.findings().stream()
                 .filter(row -> isValid.test(row.finding()))
@@ -171,8 +173,8 @@ public final class CheckerSuite {
                 ? 0
                 : races.getProvenByWidth().lastKey();
         return new Verdict.Counts(
-                plan.getProfile().hosts(),
-                plan.getProfile().workflows(),
+                plan.getGroups().stream().mapToInt(HostGroup::hostCount).sum(),
+                plan.getWorkflows().size(),
                 plan.getStepCount(),
                 effects.getEffectCount(),
                 effects.getAttemptCount(),

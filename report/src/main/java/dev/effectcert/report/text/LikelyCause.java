@@ -1,7 +1,14 @@
 package dev.effectcert.report.text;
 
-/** The defect that most probably caused a forbidden repeat. It is advice, and no verdict depends on it. */
-public enum RepeatCause {
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.verdict.Reason;
+import java.util.List;
+import java.util.Optional;
+
+/** The defect that most probably caused a forbidden repeat or a lost effect. It is advice, and no verdict depends on it. */
+public enum LikelyCause {
     NEW_DELIVERY_ID(
             "One execution sent its effect under two delivery ids",
             "Generate deliveryId once, store it with the effect, and reuse it in every retry and recovery."),
@@ -37,14 +44,37 @@ public enum RepeatCause {
             "Record the step's completion before its lease ends, keep that record, and make every claim and recovery check it."),
     LEASE_NOT_RENEWED(
             "A live, connected owner lost its step while the body was running",
-            "Start a full lease at each claim and takeover, and renew it until the step's completion is recorded.");
+            "Start a full lease at each claim and takeover, and renew it until the step's completion is recorded."),
+    BRANCH_SCHEDULED_TWICE(
+            "A step of a branched workflow was scheduled again while it was running",
+            "When a branch completes or is recovered, start only the steps that are neither running nor complete, and claim each one."),
+    REFUSAL_IGNORED(
+            "An attempt that the receiver refused was treated as delivered",
+            "Complete a step only after a 2xx response. Retry any other result, and report the step as abandoned if the retries run out."),
+    COMPLETED_BEFORE_DELIVERY(
+            "A step that was interrupted before its effect was treated as delivered",
+            "Keep a step pending in the store until its effect is acknowledged, and have recovery send every pending effect.");
 
     private final String title;
     private final String advice;
 
-    RepeatCause(String title, String advice) {
+    LikelyCause(String title, String advice) {
         this.title = title;
         this.advice = advice;
+    }
+
+    /** {@code events} is the history of {@code step}, which has a finding of {@code reason}. */
+    static Optional<LikelyCause> inferCause(Reason reason, Plan plan, int step, List<StepEvent> events) {
+        if (reason != Reason.LOST_EFFECT) {
+            return RepeatDiagnosis.findCause(
+                    reason, plan, plan.getWorkflowOfStep(step).branched(), events);
+        }
+        if (events.stream().anyMatch(event -> event.getEvent() instanceof AttemptRefused)) {
+            return Optional.of(REFUSAL_IGNORED);
+        }
+        return events.stream().anyMatch(event -> event.getEvent() instanceof FaultLanded)
+                ? Optional.of(COMPLETED_BEFORE_DELIVERY)
+                : Optional.empty();
     }
 
     public String getTitle() {
