@@ -68,6 +68,10 @@ final class ActiveInjection {
         return state == State.APPLYING;
     }
 
+    boolean isTimeCritical() {
+        return isApplying() || (!isHealed() && action.holdsGates());
+    }
+
     boolean isHealed() {
         return state == State.OBSERVING || isFinished();
     }

@@ -21,7 +21,6 @@ import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import dev.effectcert.supervisor.task.Waits;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +28,7 @@ import java.util.function.Consumer;
 
 /** Traces workflows and runs experiments on one cell, in real time. Its methods block, and are called one at a time. */
 public final class CellExplorer {
-    private static final Duration TICK = Duration.ofMillis(10);
+
     private static final int TRACED_RUN_COUNT = 3;
     private static final int MAX_TRACE_ATTEMPTS = 5;
     private static final Experiment CLEAN_CHECK =
@@ -97,9 +96,7 @@ public final class CellExplorer {
         Interpreter interpreter = new Interpreter(cell, times, idleTraffic, experiment, isTraced);
         cell.setListener(interpreter);
         cell.getInterception().setInterceptor(interpreter);
-        while (!interpreter.advanceExperiment()) {
-            Waits.sleepFor(TICK);
-        }
+        Waits.runBlocking(interpreter::runInRealTime);
         if (hasFaults) {
             cell.getRecorder().recordEvent(new ExperimentEnded());
         }

@@ -33,10 +33,14 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Runs one experiment on a cell. It never blocks and reads time only from the cell's recorder: the cell's events and
+ * Runs one experiment on a cell. It reads time only from the cell's recorder: the cell's events and
  * calls of {@link #advanceExperiment} drive it, under its lock.
  */
 final class Interpreter implements CellListener, MessageInterceptor {
+    private static final long TICK_MS = 50;
+    /** While a host waits at a point or in a round of a race. */
+    private static final long PROMPT_TICK_MS = 10;
+
     private final Cell cell;
     private final Experiment experiment;
     private final HoldTimes times;
@@ -72,6 +76,13 @@ final class Interpreter implements CellListener, MessageInterceptor {
         matcher = new PointMatcher(workflow.getDeclaration().id());
         sinceProgress = new Stopwatch(cell.getRecorder());
         sinceEffect = new Stopwatch(cell.getRecorder());
+    }
+
+    /** Blocks until the experiment has ended. */
+    synchronized void runInRealTime() throws InterruptedException {
+        while (!advanceExperiment()) {
+            wait(injections.stream().anyMatch(ActiveInjection::isTimeCritical) ? PROMPT_TICK_MS : TICK_MS);
+        }
     }
 
     /** Does whatever is due, and returns whether the experiment has ended. It then holds nothing. */
@@ -143,6 +154,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         injections.forEach(injection -> injection.observeGate(gate));
         passGate(gate);
         workflow.openGates(heldGate -> !holdsGate(heldGate));
+        notifyAll();
     }
 
     @Override
@@ -219,6 +231,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         ActionContext context = new ActionContext(cell, times, holds, workflow, background, trigger);
         injections.add(new ActiveInjection(index, experiment.injections().get(index), context));
         entryAges.clear();
+        notifyAll();
         return injections.getLast();
     }
 
