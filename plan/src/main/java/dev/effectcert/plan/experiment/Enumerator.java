@@ -68,11 +68,26 @@ public final class Enumerator {
         return Stream.of(Precondition.values())
                 .flatMap(precondition -> injections.stream()
                         .filter(injection -> admitsPrecondition(workflow, injection.point(), precondition))
+                        .filter(injection -> (workflow.equals(TWO_STEPS) && precondition == Precondition.NONE)
+                                || !hasEquivalentAtReply(injection))
                         .map(injection -> new Experiment(workflow, precondition, List.of(injection))))
                 .toList();
     }
 
+    /** A fault on a process leaves nearly the same state at a request as at the neighbouring replies. */
+    private static boolean hasEquivalentAtReply(Injection injection) {
+        return injection.point().kind() == Kind.REQUEST
+                && injection.action() != ActionKind.DELAY_MESSAGE
+                && injection.action() != ActionKind.DROP_MESSAGE;
+    }
+
     private static boolean admitsPrecondition(WorkflowShape workflow, Point point, Precondition precondition) {
+        if (workflow.equals(THREE_STEPS)) {
+            // Only the middle step is new. Its points run with a settled step if they follow its gate.
+            return point.computeLatestGate() == 0
+                    ? precondition == Precondition.NONE
+                    : point.computeLatestGate() == 1 && precondition == Precondition.SETTLED_STEP;
+        }
         return switch (precondition) {
             case NONE -> true;
             case SETTLED_STEP -> point.computeLatestGate() >= 1;
