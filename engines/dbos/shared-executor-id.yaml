@@ -17,6 +17,5 @@ host:
   executors: 4
 services:
   - name: postgres
-    command: [bash, target/runtime/postgres.bash, start]
-    readinessCommand: [bash, target/runtime/postgres.bash, check]
+    builtIn: postgresql
     claimLink: true

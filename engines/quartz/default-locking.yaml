@@ -16,12 +16,9 @@ host:
   executors: 1
 services:
   - name: postgres
-    command:
-      - bash
-      - target/runtime/postgres.bash
-      - start
+    builtIn: postgresql
+    arguments:
       - target/runtime/org/quartz/impl/jdbcjobstore/tables_postgres.sql
       - target/runtime/steps.sql
       - settings.sql
-    readinessCommand: [bash, target/runtime/postgres.bash, check]
     claimLink: true

@@ -45,6 +45,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             RunCommand.class,
+            InitCommand.class,
             CheckCommand.class,
             PlanCommand.class,
             VerifyCommand.class,
@@ -96,6 +97,7 @@ public final class Main {
         return commandLine
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command.getErr()));
     }
 

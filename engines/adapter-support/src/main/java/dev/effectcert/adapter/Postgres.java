@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import javax.sql.DataSource;
 
-/** Access to the manifest's service {@value #SERVICE_NAME}, whose {@code postgres.bash} allows 16 connections a host. */
+/** Access to the manifest's service {@value #SERVICE_NAME}, which allows 16 connections a host. */
 public final class Postgres {
     public static final String SERVICE_NAME = "postgres";
 

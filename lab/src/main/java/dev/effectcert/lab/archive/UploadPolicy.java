@@ -94,8 +94,9 @@ public final class UploadPolicy {
         Stream<String> arguments = Stream.concat(
                         manifest.host().command().stream(),
                         manifest.services().stream()
-                                .flatMap(service ->
-                                        Stream.concat(service.command().stream(), service.readinessCommand().stream())))
+                                .flatMap(service -> Stream.of(
+                                                service.command(), service.readinessCommand(), service.listArguments())
+                                        .flatMap(List::stream)))
                 // A bare word is a subcommand or a program on the PATH, even if a file has its name.
                 .filter(argument -> argument.contains("/") || argument.contains("."))
                 .filter(argument -> !argument.startsWith("/")

@@ -82,7 +82,20 @@ final class ManifestValidator {
                 path + ".name",
                 "must be a letter followed by at most 39 letters, digits, hyphens or underscores");
         validateImage(path, service.image());
-        validateProcess(path, service.command(), service.environment(), service.startTimeout());
+        if (service.builtIn() == null) {
+            checks.require(
+                    service.arguments() == null,
+                    path + ".arguments",
+                    "needs builtIn; put a program's arguments in command");
+            validateCommand(path, service.command());
+        } else {
+            checks.require(
+                    service.command().isEmpty() && service.readinessCommand().isEmpty(),
+                    path + ".builtIn",
+                    "excludes command and readinessCommand");
+            validatePlaceholders(path + ".arguments", service.listArguments());
+        }
+        validateProcess(path, service.environment(), service.startTimeout());
         validatePlaceholders(path + ".readinessCommand", service.readinessCommand());
         boolean isUnique = variables.add(EnvironmentVariables.getServicePortName(service.name()))
                 && (!service.claimLink() || variables.add(EnvironmentVariables.getClaimPortName(service.name())));
@@ -103,7 +116,8 @@ final class ManifestValidator {
         }
         checks.requireRange("host.executors", host.executors(), 1, 100_000);
         validateImage("host", host.image());
-        validateProcess("host", host.command(), host.environment(), host.startTimeout());
+        validateCommand("host", host.command());
+        validateProcess("host", host.environment(), host.startTimeout());
     }
 
     private void validateImage(String path, @Nullable String image) {
@@ -120,10 +134,12 @@ final class ManifestValidator {
                 "\"" + image + "\" must be the relative path of an image layout or archive that \"files\" covers");
     }
 
-    private void validateProcess(
-            String path, List<String> command, Map<String, String> environment, Duration startTimeout) {
+    private void validateCommand(String path, List<String> command) {
         checks.require(!command.isEmpty() && !command.getFirst().isBlank(), path + ".command", "must name a program");
         validatePlaceholders(path + ".command", command);
+    }
+
+    private void validateProcess(String path, Map<String, String> environment, Duration startTimeout) {
         validatePlaceholders(path + ".environment", environment.values());
         for (String name : environment.keySet()) {
             checks.require(

@@ -41,6 +41,9 @@ public final class Manifests {
                 tree.path("host"),
                 Map.of("environment", Map.of(), "executors", 2, "startTimeout", DEFAULT_START_TIMEOUT));
         for (JsonNode service : tree.path("services")) {
+            if (service.has("builtIn")) {
+                YamlFiles.applyDefaults(service, Map.of("command", List.of()));
+            }
             YamlFiles.applyDefaults(
                     service,
                     Map.of(

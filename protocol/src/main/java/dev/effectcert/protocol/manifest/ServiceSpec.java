@@ -3,6 +3,7 @@ package dev.effectcert.protocol.manifest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param readinessCommand exits 0 once the service is ready; when empty, an accepted TCP connection suffices
  * @param claimLink whether each host gets a second link to this service, which carries only dispatched claims
  * @param image the path in the build of an OCI image layout or archive to use as the root file system
+ * @param builtIn replaces {@code command} and {@code readinessCommand}, which are then empty
+ * @param arguments for {@code builtIn}: SQL files to execute once, or options of redis-server
  */
 public record ServiceSpec(
         String name,
@@ -19,7 +22,9 @@ public record ServiceSpec(
         List<String> readinessCommand,
         boolean claimLink,
         Duration startTimeout,
-        @Nullable String image) {
+        @Nullable String image,
+        @Nullable BuiltInService builtIn,
+        @Nullable List<String> arguments) {
     public ServiceSpec(
             String name,
             List<String> command,
@@ -27,6 +32,10 @@ public record ServiceSpec(
             List<String> readinessCommand,
             boolean claimLink,
             Duration startTimeout) {
-        this(name, command, environment, readinessCommand, claimLink, startTimeout, null);
+        this(name, command, environment, readinessCommand, claimLink, startTimeout, null, null, null);
+    }
+
+    public List<String> listArguments() {
+        return Objects.requireNonNullElse(arguments, List.of());
     }
 }

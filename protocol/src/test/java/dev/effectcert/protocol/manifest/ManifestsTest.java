@@ -84,6 +84,9 @@ class ManifestsTest {
             [./db]          | ./db --port 1            | services[0].command: expected a list
             [./db]          | []                       | services[0].command: must name a program
             [./db]          | [./db, null]             | services[0].command[1]: a value is required
+            command: [./db] | builtIn: mysql           | services[0].builtIn: expected one of
+            claimLink: true | builtIn: redis           | services[0].builtIn: excludes command
+            claimLink: true | arguments: [a]           | services[0].arguments: needs builtIn
             claimLink: true | claimLink: maybe         | services[0].claimLink: expected true or false
             claimLink: true | claimLink: false         | host.command: ${EFFECTCERT_SERVICE_DB_CLAIM_PORT} is not defined
             claimLink: true | startTimeout: 1h         | services[0].startTimeout: must be from 1s to 30m, but is 1h

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.protocol.EnvironmentVariables;
+import dev.effectcert.protocol.manifest.BuiltInService;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.task.Deadline;
@@ -26,6 +27,8 @@ public final class Service extends Supervisor {
 
     private final String processName;
     private final ServiceSpec spec;
+    private final List<String> startCommand;
+    private final List<String> readinessCommand;
     private final EngineLauncher launcher;
     private final Recorder recorder;
     private final Map<String, String> variables = new HashMap<>();
@@ -43,6 +46,15 @@ public final class Service extends Supervisor {
         this.spec = spec;
         this.launcher = launcher;
         this.recorder = recorder;
+        BuiltInService builtIn = spec.builtIn();
+        if (builtIn == null) {
+            startCommand = spec.command();
+            readinessCommand = spec.readinessCommand();
+        } else {
+            variables.put(ServiceScripts.VARIABLE, ServiceScripts.loadScript(builtIn));
+            startCommand = ServiceScripts.createCommand(builtIn, "start", spec.listArguments());
+            readinessCommand = ServiceScripts.createCommand(builtIn, "check", List.of());
+        }
         variables.put(EnvironmentVariables.PORT, Integer.toString(getPort()));
         for (Service earlier : earlierServices) {
             String port = Integer.toString(earlier.getPort());
@@ -60,15 +72,15 @@ public final class Service extends Supervisor {
     @Override
     protected EngineCommand prepareStart(int incarnation) {
         recorder.recordEvent(new ServiceStarting(getName()));
-        return createCommand(spec.command());
+        return createCommand(startCommand);
     }
 
     @Override
     protected boolean checkReadiness(Deadline deadline) {
-        if (spec.readinessCommand().isEmpty()) {
+        if (readinessCommand.isEmpty()) {
             return acceptsConnection();
         }
-        try (ProcessGroup probe = launcher.launchProcess(createCommand(spec.readinessCommand()))) {
+        try (ProcessGroup probe = launcher.launchProcess(createCommand(readinessCommand))) {
             if (Waits.awaitCompletion(probe.onExit(), deadline.getRemainingTime())
                     && Waits.awaitResult(probe.onExit()) == 0) {
                 return true;

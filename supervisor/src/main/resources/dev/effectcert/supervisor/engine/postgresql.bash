@@ -1,6 +1,6 @@
-# Runs PostgreSQL as an engine service, with the database "engine" and its owner "engine".
-#   bash postgres.bash start [SCHEMA_FILE]...   The files are executed once, when the database is created.
-#   bash postgres.bash check                    The readiness command.
+# Runs PostgreSQL as an engine service, with the database "engine" and its owner "engine". Arguments:
+#   start [SCHEMA_FILE]...   The files are executed once, when the database is created.
+#   check                    The readiness command.
 set -euo pipefail
 
 cluster_directory=$EFFECTCERT_DATA_DIRECTORY/cluster

@@ -1,0 +1,129 @@
+package dev.effectcert.cli;
+
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.config.FieldChecks;
+import dev.effectcert.protocol.manifest.BuiltInService;
+import dev.effectcert.report.text.RunCommands;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "init", description = "Writes a working manifest and host, from which to start an engine's adapter.")
+final class InitCommand implements Callable<Integer> {
+    private static final String MANIFEST = """
+            name: %s
+            guarantee: effectively-once
+            files: [%s]
+            timings:
+              takeoverTimeout: 2s # the lease, less two renewal intervals
+              recoveryDeadline: 10s
+              ackTimeout: 1s
+              redeliveryHorizon: 6s # above the lease, and above twice ackTimeout
+            host:
+              command: [%s]
+            services:
+              - {name: store, builtIn: %s, claimLink: true}
+            """;
+    private static final String PACKAGE_JSON = """
+            {
+              "private": true,
+              "type": "module",
+              "dependencies": { %s }
+            }
+            """;
+
+    enum Language {
+        NODE,
+        PYTHON
+    }
+
+    /** {@code files} maps each file's name to its content. */
+    private record Template(
+            Map<String, String> files, String packageDirectory, String command, String installCommand) {}
+
+    @Parameters(paramLabel = "DIR", description = "The engine's directory. No existing file is overwritten.")
+    Path directory = Path.of("");
+
+    @Option(names = "--language", required = true, paramLabel = "LANGUAGE", description = "node or python.")
+    Language language = Language.NODE;
+
+    @Option(names = "--store", required = true, paramLabel = "STORE", description = "postgresql or redis.")
+    BuiltInService store = BuiltInService.POSTGRESQL;
+
+    @Override
+    public Integer call() throws IOException {
+        Template template = language == Language.NODE ? createNodeTemplate() : createPythonTemplate();
+        Map<String, String> files = new TreeMap<>(template.files());
+        String storeFile = usesRedis() ? "redis.lua" : "postgresql.sql";
+        files.put(storeFile, readSdkFile("stores/" + storeFile));
+        Path absoluteDirectory = directory.toAbsolutePath().normalize();
+        files.put(
+                "engine.yaml",
+                MANIFEST.formatted(
+                        Json.MAPPER.writeValueAsString(Objects.toString(absoluteDirectory.getFileName(), "engine")),
+                        String.join(", ", files.keySet()) + ", " + template.packageDirectory(),
+                        template.command(),
+                        usesRedis() ? "redis" : "postgresql, arguments: [" + storeFile + "]"));
+        FieldChecks checks = new FieldChecks("init");
+        checks.require(
+                Files.notExists(directory) || Files.isDirectory(directory), directory.toString(), "is not a directory");
+        for (String name : files.keySet()) {
+            Path file = directory.resolve(name);
+            checks.require(
+                    !Files.exists(file, LinkOption.NOFOLLOW_LINKS), file.toString(), "exists, so nothing was written");
+        }
+        Files.createDirectories(directory);
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            Files.writeString(directory.resolve(file.getKey()), file.getValue(), StandardOpenOption.CREATE_NEW);
+        }
+        System.out.printf(
+                "Wrote %s.%nIn %s, run: %s%nThen: %s%n",
+                String.join(", ", files.keySet()),
+                absoluteDirectory,
+                template.installCommand(),
+                RunCommands.formatCommand("check", absoluteDirectory.toString()));
+        return ExitCodes.PASS;
+    }
+
+    private Template createNodeTemplate() throws IOException {
+        return new Template(
+                Map.of(
+                        "effectcert.js", readSdkFile("node/effectcert.js"),
+                        "host.js", readSdkFile("node/template/host.js").replace("redis-store", "store"),
+                        "store.js", readSdkFile("node/template/" + store.getName() + "-store.js"),
+                        "package.json",
+                                PACKAGE_JSON.formatted(usesRedis() ? "\"ioredis\": \"6.2.0\"" : "\"pg\": \"8.23.1\"")),
+                "node_modules",
+                "node, host.js",
+                "npm install");
+    }
+
+    private Template createPythonTemplate() throws IOException {
+        return new Template(
+                Map.of(
+                        "effectcert.py", readSdkFile("python/effectcert/__init__.py"),
+                        "host.py", readSdkFile("python/template/host.py").replace("redis_store", "store"),
+                        "store.py", readSdkFile("python/template/" + store.getName() + "_store.py"),
+                        "requirements.txt", usesRedis() ? "redis>=4.3\n" : "psycopg[binary]>=3.1\n"),
+                ".venv",
+                ".venv/bin/python, host.py",
+                "python3 -m venv .venv && .venv/bin/pip install -r requirements.txt");
+    }
+
+    private boolean usesRedis() {
+        return store == BuiltInService.REDIS;
+    }
+
+    private static String readSdkFile(String name) throws IOException {
+        return Files.readString(Installation.getLauncher().resolveSibling("sdk").resolve(name));
+    }
+}

@@ -1,0 +1,125 @@
+// Runs each workflow as a BullMQ flow, in which every step's job is the child of the next step's.
+
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { FlowProducer, Queue, Worker } from "bullmq";
+import { Redis } from "ioredis";
+import { GatewayClient, getClaimPort, getServicePort, serveHost } from "./effectcert.js";
+
+/** @typedef {import("bullmq").Job<import("./effectcert.js").Step>} StepJob */
+
+const STEP_QUEUE = "steps";
+const RETRY_DELAY_MS = 200;
+const STALLED_INTERVAL_MS = 500;
+const JOB_OPTIONS = { attempts: 10, backoff: RETRY_DELAY_MS };
+
+const gateway = new GatewayClient(1000);
+const connection = openConnection(getServicePort("redis"));
+const claimConnection = openConnection(getClaimPort("redis"));
+const workerOptions = {
+  connection,
+  lockDuration: 3000,
+  lockRenewTime: 500,
+  stalledInterval: STALLED_INTERVAL_MS,
+  // By default a job fails at its second stall, and a run crashes hosts more often than that.
+  maxStalledCount: 1000,
+  runRetryDelay: RETRY_DELAY_MS,
+  drainDelay: 1,
+  skipLockRenewal: process.env.SKIP_LOCK_RENEWAL === "true",
+};
+const flows = new FlowProducer({ connection }).on("error", console.error);
+const queue = new Queue(STEP_QUEUE, { connection }).on("error", console.error);
+const worker = new Worker(STEP_QUEUE, runJob, { ...workerOptions, concurrency: 32 }).on("error", console.error);
+
+/** A worker that never polls, on the queue of a step that awaits a dispatch. */
+class DispatchWorker extends Worker {
+  /** @param {string} workflowId @param {Redis} connection */
+  constructor(workflowId, connection) {
+    super(workflowId, runJob, { ...workerOptions, connection, autorun: false });
+    this.on("error", console.error);
+  }
+
+  /**
+   * Processes a job that another connection claimed, as the worker's main loop would.
+   * @param {StepJob} job @param {string} token
+   */
+  async processClaimedJob(job, token) {
+    if (!this.opts.skipLockRenewal) {
+      this.lockManager.start();
+    }
+    await this.processJob(this.createJob(job.asJSON(), String(job.id)), token, () => false);
+  }
+
+  /**
+   * Checks for stalls while the job is active. A stalled job then waits for the next dispatch.
+   * @param {string} jobId
+   */
+  async recoverStalledJob(jobId) {
+    await this.startStalledCheckTimer();
+    while ((await this.backend.getState(jobId)) === "active") {
+      await sleep(STALLED_INTERVAL_MS);
+    }
+  }
+}
+
+/** @param {number} port */
+function openConnection(port) {
+  const options = { maxRetriesPerRequest: null, retryStrategy: () => RETRY_DELAY_MS };
+  return new Redis(port, "127.0.0.1", options).setMaxListeners(0).on("error", console.error);
+}
+
+/** @param {StepJob} job */
+function runJob(job) {
+  return gateway.runStep(job.data, String(job.id));
+}
+
+/**
+ * The flow's root has the workflow's id, by which its status is found.
+ * @param {import("./effectcert.js").Workflow} workflow @param {number} index
+ */
+function getJobId({ workflowId, steps }, index) {
+  return index === steps.length - 1 ? workflowId : `${workflowId}/${index}`;
+}
+
+/**
+ * @param {import("./effectcert.js").Workflow} workflow @param {number} index
+ * @returns {import("bullmq").FlowJob}
+ */
+function createFlow(workflow, index) {
+  return {
+    name: "step",
+    queueName: index === 0 && workflow.awaitsDispatch ? workflow.workflowId : STEP_QUEUE,
+    data: workflow.steps[index],
+    opts: { ...JOB_OPTIONS, jobId: getJobId(workflow, index) },
+    children: index === 0 ? [] : [createFlow(workflow, index - 1)],
+  };
+}
+
+serveHost({
+  startWorkflow: (workflow) => flows.add(createFlow(workflow, workflow.steps.length - 1)),
+
+  async getStatus(workflowId) {
+    let state = await queue.getJobState(workflowId);
+    if (state === "unknown") {
+      // The root is in the dispatch queue if it is the only step.
+      const dispatchQueue = new Queue(workflowId, { connection, skipMetasUpdate: true }).on("error", console.error);
+      state = await dispatchQueue.getJobState(workflowId).finally(() => dispatchQueue.close());
+    }
+    return state === "unknown" ? undefined : { completed: state === "completed" };
+  },
+
+  async executeDispatch({ dispatchId, workflow }) {
+    const claimer = new DispatchWorker(workflow.workflowId, claimConnection);
+    const processor = new DispatchWorker(workflow.workflowId, connection);
+    try {
+      await Promise.all([claimer.waitUntilReady(), processor.waitUntilReady()]);
+      const [jobId, token] = [getJobId(workflow, 0), randomUUID()];
+      const job = await gateway.probeClaim(dispatchId, jobId, () => claimer.getNextJob(token, { block: false }));
+      await (job ? processor.processClaimedJob(job, token) : processor.recoverStalledJob(jobId));
+    } finally {
+      await Promise.all([claimer.close(), processor.close()]);
+    }
+  },
+});
+
+process.once("SIGTERM", () => worker.close().finally(() => process.exit()));

@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { GatewayClient, RefusalError } from "./effectcert.js";
+
+const STEP = { stepToken: "token", payload: "pässword", dependsOn: [], gated: false };
+
+/**
+ * Starts a gateway that gives each of `responses` in turn, and then 204.
+ * @param {import("node:test").TestContext} context
+ * @param {(number | "close" | "hold")[]} responses
+ */
+async function startGateway(context, responses) {
+  /** @type {string[]} */
+  const requests = [];
+  const server = createServer(async (request, response) => {
+    const action = responses[requests.push(`${request.url} ${await text(request)}`) - 1] ?? 204;
+    if (action === "close") {
+      request.socket.destroy();
+    } else if (action !== "hold") {
+      response.writeHead(action).end();
+    }
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  Object.assign(process.env, { EFFECTCERT_GATEWAY_URL: `http://127.0.0.1:${port}`, EFFECTCERT_GATEWAY_TOKEN: "t" });
+  return { gateway: new GatewayClient(1000), requests };
+}
+
+test("resends the same bytes after each kind of failed attempt", async (context) => {
+  const { gateway, requests } = await startGateway(context, [503, 429, "close", "hold"]);
+  await gateway.runStep(STEP, "logical");
+  assert.equal(requests.length, 5);
+  assert.equal(new Set(requests).size, 1);
+  assert.match(String(requests[0]), /^\/v1\/effects .*pässword/);
+});
+
+test("does not retry a refusal", async (context) => {
+  const { gateway, requests } = await startGateway(context, [410]);
+  await assert.rejects(gateway.runStep(STEP, "logical"), RefusalError);
+  assert.equal(requests.length, 1);
+});
+
+test("bounds the number of attempts", async (context) => {
+  const { gateway, requests } = await startGateway(context, Array(9).fill(503));
+  await assert.rejects(gateway.runStep(STEP, "logical"), /returned 503/);
+  assert.equal(requests.length, 8);
+});
+
+test("reports a claim that throws as lost", async (context) => {
+  const { gateway, requests } = await startGateway(context, []);
+  await assert.rejects(
+    gateway.probeClaim("d", "logical", () => Promise.reject(new Error("reset"))),
+    /reset/,
+  );
+  assert.equal(requests[1], '/v1/claim-results {"dispatchId":"d","won":false}');
+});

@@ -1,0 +1,52 @@
+import os
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
+
+from effectcert import GatewayClient, RefusalError, Step
+
+STEP = Step(stepToken="token", payload="payload", dependsOn=[], gated=False)
+
+
+class GatewayClientTest(unittest.TestCase):
+    def start_gateway(self, *responses: int | str) -> tuple[GatewayClient, list[str]]:
+        """Start a gateway that gives each of the responses in turn, and then 204."""
+        requests: list[str] = []
+        actions = iter(responses)
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                requests.append(f"{self.path} {self.rfile.read(int(self.headers['Content-Length'])).decode()}")
+                action = next(actions, 204)
+                if isinstance(action, int):
+                    self.send_response_only(action)
+                    self.end_headers()
+                elif action == "hold":
+                    self.rfile.read()
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        Thread(target=server.serve_forever).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        os.environ.update(EFFECTCERT_GATEWAY_URL=f"http://127.0.0.1:{server.server_port}", EFFECTCERT_GATEWAY_TOKEN="t")
+        return GatewayClient(1), requests
+
+    def test_resends_the_same_bytes_after_each_kind_of_failed_attempt(self) -> None:
+        gateway, requests = self.start_gateway(503, 429, "close", "hold")
+        gateway.run_step(STEP, "logical")
+        self.assertEqual(requests, [requests[0]] * 5)
+
+    def test_does_not_retry_a_refusal(self) -> None:
+        gateway, requests = self.start_gateway(410)
+        self.assertRaises(RefusalError, gateway.run_step, STEP, "logical")
+        self.assertEqual(len(requests), 1)
+
+    def test_bounds_the_number_of_attempts(self) -> None:
+        gateway, requests = self.start_gateway(*[503] * 9)
+        self.assertRaises(OSError, gateway.run_step, STEP, "logical")
+        self.assertEqual(len(requests), 8)
+
+    def test_reports_a_claim_that_raises_as_lost(self) -> None:
+        gateway, requests = self.start_gateway()
+        self.assertRaises(ZeroDivisionError, gateway.probe_claim, "d", "logical", lambda: 1 / 0)
+        self.assertEqual(requests[1], '/v1/claim-results {"dispatchId": "d", "won": false}')
