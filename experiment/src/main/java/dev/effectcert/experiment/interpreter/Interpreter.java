@@ -223,7 +223,12 @@ final class Interpreter implements CellListener, MessageInterceptor {
             int faultCount = injections.size() - (isApplying() ? 1 : 0);
             observations.add(new Observation(points, trigger.message(), faultCount, workflow.isAccepted()));
         }
-        return points.stream().anyMatch(this::isAwaited) ? Optional.of(startInjection(trigger)) : Optional.empty();
+        // A host can be under one fault only, so a second fault waits for another host, or for the healing.
+        boolean isHostFree =
+                injections.isEmpty() || cell.isHostAvailable(trigger.sender().host());
+        return isHostFree && points.stream().anyMatch(this::isAwaited)
+                ? Optional.of(startInjection(trigger))
+                : Optional.empty();
     }
 
     private ActiveInjection startInjection(Trigger trigger) {

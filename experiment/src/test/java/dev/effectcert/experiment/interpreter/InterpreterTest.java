@@ -138,13 +138,14 @@ class InterpreterTest {
     @Test
     void shouldApplySecondFaultToSuccessor() {
         FakeCell cell = new FakeCell(
-                new Injection(GATE, ActionKind.CRASH_HOST, Release.COMPLETION),
+                new Injection(GATE, ActionKind.PARTITION_HOST, Release.COMPLETION),
                 new Injection(GATE, ActionKind.PAUSE_HOST, Release.COMPLETION));
         cell.enterGate(0, 0);
         cell.advanceClock(2500);
+        cell.enterGate(0, 0);
         cell.enterGate(2, 0);
 
-        assertThat(cell.calls).containsExactly("submit 0 to 0", "crash 0", "pause 2");
+        assertThat(cell.calls).containsExactly("submit 0 to 0", "partition 0", "pause 2");
     }
 
     @Test
