@@ -95,8 +95,11 @@ final class PollableScheduler extends Scheduler {
                         : PollingStrategyConfig.DEFAULT_FETCH);
     }
 
-    /** A picked execution gets no heartbeat until it starts, so a host picks only what lasts until its next poll. */
+    /** A picked execution gets no heartbeat until it starts. By default, a host picks one for each free thread. */
     private static PollingStrategyConfig configureLockAndFetch(Duration pollingInterval) {
+        if (!Boolean.parseBoolean(System.getenv("PREFETCH"))) {
+            return PollingStrategyConfig.DEFAULT_SELECT_FOR_UPDATE;
+        }
         return new PollingStrategyConfig(
                 PollingStrategyConfig.Type.LOCK_AND_FETCH,
                 0.5,

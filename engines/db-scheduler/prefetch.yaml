@@ -1,0 +1,22 @@
+name: db-scheduler
+version: 16.7.1
+guarantee: effectively-once
+files: [schema.sql, target/adapter.jar, target/lib, target/runtime]
+timings:
+  # An execution is dead after 5 missed heartbeats, which are 1 s apart. The last one can be 1 s old.
+  takeoverTimeout: 4s
+  recoveryDeadline: 20s
+  ackTimeout: 2s
+  redeliveryHorizon: 10s
+host:
+  command: ["${EFFECTCERT_JAVA}", "@target/runtime/jvm.args", -cp, "target/adapter.jar:target/lib/*", dev.effectcert.dbscheduler.DbSchedulerHost]
+  environment:
+    POLLING_STRATEGY: LOCK_AND_FETCH
+    # A host picks at least twice as many executions as it has threads.
+    PREFETCH: "true"
+  executors: 4
+services:
+  - name: postgres
+    command: [bash, target/runtime/postgres.bash, start, target/runtime/steps.sql, schema.sql]
+    readinessCommand: [bash, target/runtime/postgres.bash, check]
+    claimLink: true
