@@ -52,7 +52,9 @@
       @endif
       <p class="muted">Findings shown: ${section.findings().size()} of ${Formats.formatCount(section.result().findingCount())}.</p>
       @for(var group : section.groupByCause().entrySet())
-        <h3>${group.getKey()}</h3>
+        @if(!section.result().message().startsWith(group.getKey()) || section.groupByCause().size() > 1)
+          <h3>${group.getKey()}</h3>
+        @endif
         @for(FindingView view : group.getValue())
           @template.finding(view, view.equals(group.getValue().getFirst()), report)
         @endfor

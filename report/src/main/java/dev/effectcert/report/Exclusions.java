@@ -23,6 +23,11 @@ final class Exclusions {
         if (verdict.counts().experiments() == 0) {
             exclusions.add("Faults at each of the engine's own messages: no experiment landed in this run.");
         }
+        run.profile()
+                .findExperiments()
+                .filter(settings -> settings.samplePercent() < 100)
+                .ifPresent(settings -> exclusions.add("Every single fault: the profile sampled %s%% of the experiments."
+                        .formatted(settings.samplePercent())));
         Coverage.Experiments experiments = verdict.coverage().experiments();
         if (experiments != null && experiments.workflowHidden()) {
             exclusions.add(

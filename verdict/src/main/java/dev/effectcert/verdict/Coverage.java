@@ -37,7 +37,7 @@ public record Coverage(
     /**
      * The experiments on cells.
      *
-     * @param required those that a pass needs to land or to be inapplicable: every single fault
+     * @param required those that a pass needs to land or to be inapplicable: the single faults
      * @param optionalLanded the others that landed, such as sampled pairs of faults
      * @param discardedAttempts the attempts that did not land, whether or not a later one did
      * @param workflowHidden whether no message of a traced workflow contained its id

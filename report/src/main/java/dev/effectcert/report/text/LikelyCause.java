@@ -19,7 +19,7 @@ public enum LikelyCause {
             "One lost execution was replaced more than once",
             "Make the takeover or the requeue conditional on the expired lease that it read, so that only one rescuer succeeds."),
     STORE_LOST_DATA(
-            "The store lost a write that it had confirmed",
+            "After its crash, the store had no record of a step that had run",
             "Make the service persist claims, deliveries and completions before it replies."),
     START_NOT_IDEMPOTENT(
             "Submitting a workflow again reran it",

@@ -15,6 +15,7 @@ import dev.effectcert.verdict.Reason;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Infers a {@link LikelyCause} from what happened to a step between two of its executions. */
 final class RepeatDiagnosis {
@@ -53,18 +54,21 @@ final class RepeatDiagnosis {
         if (previous.attempt().executionId().equals(repeat.attempt().executionId())) {
             return LikelyCause.NEW_DELIVERY_ID;
         }
-        if (isBetweenStarts(event -> event.getEvent() instanceof WorkflowSubmitted)) {
+        int submissionIndex = findLastIndex(event -> event.getEvent() instanceof WorkflowSubmitted);
+        boolean isResubmitted = submissionIndex > previous.startIndex();
+        int restartIndex = findLastIndex(event -> event.hosts().contains(repeater)
+                && (event.getEvent() instanceof HostExited
+                        || startsFault(event, Fault.Kind.CRASH)
+                        || startsFault(event, Fault.Kind.STOP)));
+        if (repeat.executor().incarnation() > 1
+                && restartIndex > (isResubmitted ? submissionIndex : -1)
+                && (isAfterCompletion || (owner != repeater && !hasOwnerCrashed && !isTakeover()))) {
+            return LikelyCause.STARTUP_RECOVERY;
+        }
+        if (isResubmitted) {
             return LikelyCause.START_NOT_IDEMPOTENT;
         }
-        if (isBetweenStarts(event ->
-                        event.getEvent() instanceof HostExited && event.hosts().contains(repeater))
-                || hasFault(repeater, Fault.Kind.CRASH)
-                || hasFault(repeater, Fault.Kind.STOP)) {
-            if (isAfterCompletion || excusesLosses || (owner != repeater && !hasOwnerCrashed)) {
-                return LikelyCause.STARTUP_RECOVERY;
-            }
-        }
-        if (hasServiceCrashed() && (isAfterCompletion || !hasOwnerCrashed)) {
+        if (hasServiceCrashed()) {
             return LikelyCause.STORE_LOST_DATA;
         }
         if (hasOwnerCrashed && !excusesLosses) {
@@ -88,14 +92,18 @@ final class RepeatDiagnosis {
                 - events.get(previous.startIndex()).offsetNs();
         // No lease is as short as the stall threshold.
         if (gapNs < plan.getStallThreshold().toNanos()) {
-            boolean isTakeover = previous.number() > 1
-                    || events.subList(0, previous.startIndex()).stream()
-                            .anyMatch(event -> event.getEvent() instanceof GateEntered);
-            return isTakeover ? LikelyCause.NON_ATOMIC_TAKEOVER : LikelyCause.NON_ATOMIC_CLAIM;
+            return isTakeover() ? LikelyCause.NON_ATOMIC_TAKEOVER : LikelyCause.NON_ATOMIC_CLAIM;
         }
         return previous.effectIndex() < repeat.startIndex()
                 ? LikelyCause.SETTLED_STEP_RERUN
                 : LikelyCause.LEASE_NOT_RENEWED;
+    }
+
+    /** Returns whether the earlier of the two executions had itself replaced another. */
+    private boolean isTakeover() {
+        return previous.number() > 1
+                || events.subList(0, previous.startIndex()).stream()
+                        .anyMatch(event -> event.getEvent() instanceof GateEntered);
     }
 
     private boolean hasServiceCrashed() {
@@ -128,6 +136,14 @@ final class RepeatDiagnosis {
     }
 
     private boolean precedesRepeat(Predicate<StepEvent> condition) {
-        return events.subList(0, repeat.startIndex()).stream().anyMatch(condition);
+        return findLastIndex(condition) >= 0;
+    }
+
+    /** Searches the events before the repeat started, and returns -1 if none matches. */
+    private int findLastIndex(Predicate<StepEvent> condition) {
+        return IntStream.range(0, repeat.startIndex())
+                .filter(index -> condition.test(events.get(index)))
+                .max()
+                .orElse(-1);
     }
 }

@@ -2,6 +2,7 @@ package dev.effectcert.report.text;
 
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
@@ -23,8 +24,10 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -36,7 +39,7 @@ public final class StepNarrator {
 
     private final Plan plan;
     private final List<StepEvent> events;
-    private final Set<String> startedExecutions = new HashSet<>();
+    private final Map<String, Long> startNsByExecution = new HashMap<>();
     private final Set<String> deliveredExecutions = new HashSet<>();
     private long lastStartNs;
     private int submissionCount;
@@ -107,6 +110,7 @@ public final class StepNarrator {
             case ClaimReported result when result.won() -> "won the claim";
             case GateEntered entry -> describeStart(event, entry.executionId());
             case Attempt attempt when event.kind() != StepEvent.Kind.RETRY -> describeEffect(event, attempt);
+            case GateOpened opening -> describeGateHold(event, opening);
             case AttemptRefused refused ->
                 "had its attempt refused with " + StepDescriber.describeRefusal(refused.refusal());
             case AckAnomaly ack -> ack.outcome() == AckOutcome.LATE ? "" : "got no ack";
@@ -114,7 +118,8 @@ public final class StepNarrator {
             case HostExited exit when !exit.requested() -> "exited by itself";
             case ServiceExited exit -> "service " + exit.service() + " exited by itself";
             case ConnectionsReset _ -> "had a connection reset";
-            case MessageHeld held ->
+            case MessageHeld held
+            when isLong(held.durationNs()) ->
                 "had %s %s delayed for %s"
                         .formatted(
                                 held.fromHost() ? "its request" : "the reply to",
@@ -125,17 +130,24 @@ public final class StepNarrator {
     }
 
     private String describeStart(StepEvent event, String executionId) {
-        if (!startedExecutions.add(executionId)) {
+        if (startNsByExecution.putIfAbsent(executionId, event.offsetNs()) != null) {
             return "";
         }
         long gapNs = event.offsetNs() - lastStartNs;
         lastStartNs = event.offsetNs();
-        if (startedExecutions.size() == 1) {
+        if (startNsByExecution.size() == 1) {
             return "began the step";
         }
-        return gapNs < plan.getStallThreshold().toNanos()
-                ? "began it too"
-                : "began it again " + Formats.formatApproximate(gapNs) + " later";
+        return !isLong(gapNs) ? "began it too" : "began it again " + Formats.formatApproximate(gapNs) + " later";
+    }
+
+    private String describeGateHold(StepEvent event, GateOpened opening) {
+        long heldNs = event.offsetNs() - startNsByExecution.getOrDefault(opening.executionId(), event.offsetNs());
+        return isLong(heldNs) ? "continued after " + Formats.formatApproximate(heldNs) + " in the step's body" : "";
+    }
+
+    private boolean isLong(long durationNs) {
+        return durationNs >= plan.getStallThreshold().toNanos();
     }
 
     private String describeEffect(StepEvent event, Attempt attempt) {

@@ -26,7 +26,7 @@ final class JudgedCell {
     /**
      * A finding that names its cell and its experiment.
      *
-     * @param complexity the number of faults that may have contributed to it
+     * @param complexity the number of faults that may have contributed to it; highest if no experiment declared its workflow
      */
     record RankedFinding(Requirement requirement, Finding finding, int complexity) {}
 
@@ -92,7 +92,7 @@ final class JudgedCell {
         findings.add(new RankedFinding(
                 requirement,
                 finding.withCell(cell.getCell(), experiment),
-                experiment == null ? Integer.MAX_VALUE : faultCount));
+                declarer.isEmpty() ? Integer.MAX_VALUE : faultCount));
     }
 
     private Optional<ExperimentAttempt> findLastStarted(RecordId record) {
