@@ -75,6 +75,7 @@ class Submission:
         manifest = {
             "name": f"audit-{workload.variant}",
             "guarantee": workload.guarantee,
+            "files": ["engine"],
             "timings": {
                 "takeoverTimeout": "1200ms",
                 "recoveryDeadline": "10s",
