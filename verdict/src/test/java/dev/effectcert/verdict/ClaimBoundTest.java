@@ -5,6 +5,7 @@ import static dev.effectcert.plan.Partition.Target.SERVICES;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
+import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
@@ -37,7 +38,7 @@ class ClaimBoundTest {
     }
 
     private static StepScript scriptNoisyRerun() {
-        return scriptRepeat(3000).completeWorkflow(100).stallAgent(-5000, 4000);
+        return scriptRepeat(3000).completeWorkflow(100).stallAgent(-5000, 2000);
     }
 
     @ParameterizedTest
@@ -47,7 +48,7 @@ class ClaimBoundTest {
         "50, 0, REPEAT_DURING_LAB_NOISE",
         "3100, 0, REPEAT_DURING_LAB_NOISE"
     })
-    void shouldFailAClaimAfterCompletionUnderAnyNoise(long namedMs, long requestAgeMs, Reason expected) {
+    void shouldFailAClaimAfterCompletionWhateverNoiseCameEarlier(long namedMs, long requestAgeMs, Reason expected) {
         nameWorkflow(showIdsInControls(scriptNoisyRerun()), B, namedMs, requestAgeMs)
                 .assertRepeat(expected);
     }
@@ -65,6 +66,22 @@ class ClaimBoundTest {
                 .partitionHost(A, SERVICES, -3000, -200)
                 .sendNeighbor(-1, new Sender(dependencyHost, 1), 0);
         nameWorkflow(script, A, namedMs, 0).assertRepeat(expected);
+    }
+
+    @Test
+    void shouldNotFailAHostThatStalledBetweenAClaimByAnotherKeyAndReadingTheId() {
+        nameWorkflow(showIdsInControls(scriptNoisyRerun()), B, 2900, 0)
+                .stallHost(B, 2000, 2890)
+                .assertRepeat(REPEAT_DURING_LAB_NOISE);
+    }
+
+    @Test
+    void shouldNotExplainALaterStepOfAnOwnerThatAnotherHostHadAlreadyDisplaced() {
+        var script = scriptRepeat(100)
+                .injectFault(PAUSE, A, -3000, -200)
+                .sendNeighbor(-1, A, 0)
+                .sendNeighbor(-1, B, 5);
+        nameWorkflow(script, A, -3100, 0).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.effectcert.verdict;
 import static dev.effectcert.plan.Fault.Kind.CRASH;
 import static dev.effectcert.plan.Fault.Kind.LOST_REPLY;
 import static dev.effectcert.plan.Fault.Kind.PAUSE;
-import static dev.effectcert.plan.Fault.Kind.STOP;
 import static dev.effectcert.plan.Partition.Target.WITNESS;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
@@ -128,52 +127,18 @@ class LossMatcherTest {
 
     @Test
     void shouldAttributeADeliveryToTheIncarnationThatCanHaveSavedIt() {
-        restartOwner(scriptStep()).assertRepeat(EXPLAINED_REPEAT);
+        restartOwner(scriptStep()).assertRepeat(UNDETERMINED_REPEAT);
+        restartOwner(scriptStep()).showOutbox().assertRepeat(EXPLAINED_REPEAT);
         restartOwner(scriptScenario())
                 .holdAtGate(RESTARTED_A, "first", 3005, 3005)
                 .assertRepeat(UNJUSTIFIED_REPEAT);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, EXPLAINED_REPEAT", "2, UNDETERMINED_REPEAT"})
-    void shouldExpectASlowOutboxForAFirstStepOnlyOfTheHostThatWasGivenTheWorkflow(int startHost, Reason expected) {
-        var secondStep = scriptStep();
-        var script = new StepScript(secondStep.history, secondStep.step - 1);
-        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
-        script.history.removeEvents(WorkflowSubmitted.class, submission -> submission.workflow() == workflow);
-        script.addEvent(0, new WorkflowSubmitted(workflow, startHost))
-                .injectFault(CRASH, A, 20, 2000)
-                .addEvent(25, new HostExited(A, 137, true))
-                .addEvent(1900, new HostStarting(RESTARTED_A))
-                .sendEffect(B, "second", 2100)
-                .completeWorkflow(2200)
-                .sendEffect(RESTARTED_A, "first", 3500)
-                .assertRepeat(expected);
-        // Another host had the step first, so the submission does not show that A claimed it.
-        script.sendEffect(C, "earlier", 5).injectFault(STOP, C, 6, 9000).assertRepeat(UNDETERMINED_REPEAT);
-        script.completeWorkflow(6000).assertRepeat(UNDETERMINED_REPEAT);
-    }
-
-    @Test
-    void shouldNotExpectASlowOutboxOfAHostThatWasNeverDispatched() {
-        var script = scriptScenario();
-        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
-        script.history.removeEvents(WorkflowSubmitted.class, submission -> submission.workflow() == workflow);
-        script.addEvent(0, new WorkflowSubmitted(workflow, A.host()))
-                .injectFault(CRASH, A, 20, 2000)
-                .addEvent(25, new HostExited(A, 137, true))
-                .addEvent(1900, new HostStarting(RESTARTED_A))
-                .sendEffect(B, "second", 2100)
-                .completeWorkflow(2200)
-                .sendEffect(RESTARTED_A, "first", 3500)
-                .assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test
     void shouldBlockIfTheSavedDeliveryCanHavePrecededItsDependency() {
         var script = restartOwner(scriptStep()).sendNeighbor(-1, B, 2090);
         script.assertRepeat(UNJUSTIFIED_REPEAT);
-        script.sendNeighbor(-1, RESTARTED_A, 3005).assertRepeat(UNDETERMINED_REPEAT);
+        script.showOutbox().assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test

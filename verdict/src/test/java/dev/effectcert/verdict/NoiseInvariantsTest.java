@@ -77,7 +77,7 @@ class NoiseInvariantsTest {
         }
         long startMs = drawTimeMs(random);
         long endMs = startMs + 1 + random.nextInt(4000);
-        return switch (random.nextInt(7)) {
+        return switch (random.nextInt(8)) {
             case 0 -> script.injectFault(CRASH, A, 11 + startMs, 11 + endMs);
             case 1 -> script.injectFault(PAUSE, A, startMs, endMs);
             case 2 ->
@@ -85,6 +85,9 @@ class NoiseInvariantsTest {
             case 3 -> script.crashServices(startMs, endMs);
             case 4 -> script.holdRequest(A, random.nextInt(2), false, startMs, endMs);
             case 5 -> script.addEvent(startMs, new ConnectionClosed(A, true, false));
+            case 6 ->
+                script.profileRequests(List.of("prompt"), List.of())
+                        .delayService(A, "prompt", startMs, startMs + 2500, 2500);
             default -> script;
         };
     }

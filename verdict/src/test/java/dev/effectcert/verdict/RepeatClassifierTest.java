@@ -98,6 +98,7 @@ class RepeatClassifierTest {
         var script = scriptWithoutTakeover()
                 .sendEffect(A, "first", 10)
                 .injectFault(CRASH, A, 20, 20_000)
+                .holdAtGate(RESTARTED_A, "second", 18_990, 18_990)
                 .sendEffect(RESTARTED_A, "second", 19_000);
         script.assertRepeat(EXPLAINED_REPEAT);
         script.sendEffect(B, "third", 25_000).assertRepeat(UNJUSTIFIED_REPEAT);

@@ -105,6 +105,7 @@ class SimulatedCounterexamplesTest {
     @Test
     void shouldCountACrashAndTheConnectionThatItClosedAsOneLoss() {
         var script = scriptStep()
+                .showOutbox()
                 .sendEffect(A, "first", 10)
                 .injectFault(CRASH, A, 15, 3000)
                 .delayAck(A, AckOutcome.CONNECTION_CLOSED, 10, 20)
@@ -116,6 +117,7 @@ class SimulatedCounterexamplesTest {
     @Test
     void shouldNotProveTwoLossesByAStopAndItsExit() {
         var script = scriptStep()
+                .showOutbox()
                 .sendEffect(A, "first", 10)
                 .injectFault(STOP, A, 15, 3000)
                 .addEvent(30, new HostExited(A, 0, true))
@@ -163,9 +165,8 @@ class SimulatedCounterexamplesTest {
 
     @ParameterizedTest
     @CsvSource({"true, EXPLAINED_REPEAT", "false, UNDETERMINED_REPEAT"})
-    void shouldAssumeASlowOutboxOnlyForAHostThatSentThePreviousStep(boolean sentDependency, Reason expected) {
-        scriptStep()
-                .sendNeighbor(-1, sentDependency ? A : C, 0)
+    void shouldAssumeASlowOutboxOnlyIfTheRunShowsOne(boolean showsOutbox, Reason expected) {
+        (showsOutbox ? scriptStep().showOutbox() : scriptStep())
                 .injectFault(CRASH, A, 20, 3000)
                 .addEvent(2900, new HostStarting(RESTARTED_A))
                 .sendEffect(B, "second", 2100)
@@ -177,6 +178,7 @@ class SimulatedCounterexamplesTest {
     @Test
     void shouldNotAssumeASlowOutboxForAStoppedHostThatSentTheStep() {
         scriptStep()
+                .showOutbox()
                 .sendNeighbor(-1, A, 0)
                 .injectFault(STOP, A, 5, 300)
                 .sendEffect(A, "first", 10)

@@ -111,6 +111,11 @@ final class StepScript {
         return addEvent(endMs, new HostStalled(sender, TimeUnit.MILLISECONDS.toNanos(endMs - startMs)));
     }
 
+    /** Makes a restarted host resend the delivery of a control step. */
+    StepScript showOutbox() {
+        return addEvent(History.SETUP_MS + 20, new PassingRun(history).createAttempt(0, new Sender(1, 2), "first"));
+    }
+
     StepScript stallAgent(long startMs, long endMs) {
         return addEvent(endMs, new AgentStalled(TimeUnit.MILLISECONDS.toNanos(endMs - startMs)));
     }

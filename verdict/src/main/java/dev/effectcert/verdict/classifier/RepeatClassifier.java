@@ -43,7 +43,7 @@ public final class RepeatClassifier {
         timeouts = EngineTimeouts.fromPlan(history.plan());
         traits = history.run().manifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
                 ? EngineTraits.fromHistory(history)
-                : new EngineTraits(false, false);
+                : new EngineTraits(false, false, false);
         Set<Integer> endedScenarios = history.log().listEvents(ScenarioEnded.class).stream()
                 .map(end -> end.event().scenario())
                 .collect(Collectors.toSet());

@@ -89,10 +89,6 @@ public record Disturbance(
                 "%s", period.isBounded() ? Messages.formatDuration(period.getLengthNs()) : "an unknown time");
     }
 
-    public Disturbance withKind(Kind newKind) {
-        return new Disturbance(newKind, sender, agent, period, records, doubtNs);
-    }
-
     public Disturbance withPeriod(TimeRange newPeriod) {
         return new Disturbance(kind, sender, agent, newPeriod, records);
     }

@@ -74,7 +74,6 @@ public final class Disturbances {
         return serviceOutages.stream().filter(outage -> outage.kind() == Kind.SERVICE_OUTAGE);
     }
 
-    /** Returns whether the agent that timed {@code disturbance} stalled meanwhile, and so may have timed its own stall. */
     public boolean overlapsAgentStall(Disturbance disturbance) {
         return byAgent.getOrDefault(disturbance.agent(), List.of()).stream()
                 .anyMatch(stall -> stall.period().overlapsRange(disturbance.period()));

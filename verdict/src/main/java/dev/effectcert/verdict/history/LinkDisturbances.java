@@ -90,10 +90,7 @@ public final class LinkDisturbances {
             }
             addDisturbance(Disturbance.createMeasured(Kind.SERVICE_DELAY, sender, record, delay.durationNs()));
             if (delay.longestWaitNs() >= takeoverNs && delay.hasFramedShape() && shapes.isPrompt(delay.request())) {
-                Disturbance wait = Disturbance.createMeasured(Kind.SLOW_STORE, sender, record, delay.longestWaitNs());
-                if (!disturbances.overlapsAgentStall(wait)) {
-                    addDisturbance(wait);
-                }
+                addDisturbance(Disturbance.createMeasured(Kind.SLOW_STORE, sender, record, delay.longestWaitNs()));
             }
         }
     }

@@ -34,7 +34,7 @@ public final class StepSample {
                         plan.getWorkflows().stream()
                                 .filter(workflow -> workflow.purpose() != PlannedWorkflow.Purpose.LOAD)
                                 .flatMapToInt(RunHistory::streamSteps),
-                        plan.getFaults().stream().mapToInt(Fault::step).filter(plan::isGated))
+                        plan.getFaults().stream().mapToInt(Fault::step))
                 .distinct()
                 .toArray();
         loadSteps = drawLoadSteps(plan, new SplittableRandom(seed));
@@ -67,7 +67,7 @@ public final class StepSample {
         }
     }
 
-    /** Streams the steps that show how the engine works: those outside the load, and the gated ones. They have no neighbors. */
+    /** Streams the steps that show how the engine works: those outside the load, and those of faults. They have no neighbors. */
     public Stream<StepRecords> streamCalibrationSteps(RunHistory history) {
         return IntStream.of(calibrationSteps)
                 .mapToObj(step -> assembleStep(history, step, IntStream.empty(), IntStream.empty()));

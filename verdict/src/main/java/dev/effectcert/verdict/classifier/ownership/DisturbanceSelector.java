@@ -41,11 +41,7 @@ final class DisturbanceSelector {
                 lastRecordNsByAgent.computeIfAbsent(agent, this::findLastRecordNs));
         Stream<Disturbance> ofExecutor = Stream.of(
                         history.disturbances().streamForHost(executor.host(), agent),
-                        step.listHolds().stream()
-                                .filter(hold -> hold.kind() != Kind.GATE_HOLD)
-                                .map(claim -> history.disturbances().overlapsAgentStall(claim)
-                                        ? claim.withKind(Kind.SLOW_CLAIM)
-                                        : claim),
+                        step.listHolds().stream().filter(hold -> hold.kind() != Kind.GATE_HOLD),
                         history.links().streamForSender(executor, window.minNs(), window.maxNs()),
                         streamPeerExits(executor))
                 .flatMap(Function.identity())
@@ -58,8 +54,7 @@ final class DisturbanceSelector {
                         ? Stream.empty()
                         : step.streamRefusals(attempts.getFirst().event().executionId()));
         return Stream.concat(ofExecutor, ofAttempts)
-                .filter(disturbance ->
-                        certainty == Certainty.POSSIBLE || !disturbance.kind().isNoise())
+                .filter(disturbance -> certainty == Certainty.POSSIBLE || isProven(disturbance))
                 .map(disturbance -> convertDisturbance(disturbance, agent))
                 .filter(disturbance -> disturbance.period().getLengthNs() >= 0
                         && disturbance.period().overlapsRange(window))
@@ -67,6 +62,13 @@ final class DisturbanceSelector {
                         ? splitStall(disturbance, executor)
                         : Stream.of(disturbance))
                 .toList();
+    }
+
+    /** An agent that stalled during a wait may have timed its own stall. */
+    private boolean isProven(Disturbance disturbance) {
+        boolean isWait = disturbance.kind() == Kind.SLOW_STORE || disturbance.kind() == Kind.CLAIM_HOLD;
+        return !disturbance.kind().isNoise()
+                && !(isWait && history.disturbances().overlapsAgentStall(disturbance));
     }
 
     /** A host that sent any effect during a gap in its health checks was running then. */

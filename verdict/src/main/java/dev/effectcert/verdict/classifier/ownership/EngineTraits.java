@@ -12,10 +12,11 @@ import java.util.Set;
 /**
  * What the run's controls and gates show of how the engine works.
  *
+ * @param hasOutbox whether deliveries are relayed, or a restarted host sent what its earlier incarnation had produced
  * @param relaysDeliveries whether one host was the first to send what another host's body had produced
  * @param namesWorkflows whether the links of every executor of a control or a race first carried the workflow's id
  */
-public record EngineTraits(boolean relaysDeliveries, boolean namesWorkflows) {
+public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean namesWorkflows) {
     public static EngineTraits fromHistory(RunHistory history) {
         List<StepRecords> steps =
                 history.sample().streamCalibrationSteps(history).parallel().toList();
@@ -32,8 +33,18 @@ public record EngineTraits(boolean relaysDeliveries, boolean namesWorkflows) {
             }
         }
         return new EngineTraits(
+                steps.stream()
+                        .flatMap(step -> step.getExecutions().stream())
+                        .anyMatch(execution -> isRelayed(execution) || isSentAfterRestart(execution)),
                 steps.stream().flatMap(step -> step.getExecutions().stream()).anyMatch(EngineTraits::isRelayed),
                 namings.equals(Set.of(true)));
+    }
+
+    private static boolean isSentAfterRestart(Execution execution) {
+        return execution.attempts().stream()
+                .map(attempt -> attempt.event().sender())
+                .anyMatch(
+                        sender -> sender.host() == execution.executor().host() && !sender.equals(execution.executor()));
     }
 
     private static boolean isRelayed(Execution execution) {

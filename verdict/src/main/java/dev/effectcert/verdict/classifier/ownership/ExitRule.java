@@ -15,7 +15,7 @@ final class ExitRule implements LossRule {
             return Stream.empty();
         }
         Sender successor = handover.successor();
-        // The manifest says that another host waits for the lease, so nothing earlier is a proven loss of that host.
+        // Another host may begin at once. Until it does, it is taken to wait for the lease, and so has nothing to lose.
         boolean waitsForLease = handover.needsProof()
                 && handover.timeouts().hasLease()
                 && successor != null

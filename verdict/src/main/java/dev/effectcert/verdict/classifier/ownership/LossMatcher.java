@@ -152,12 +152,18 @@ public final class LossMatcher {
                         .reduce(claimNs, Math::max));
     }
 
+    private boolean mayBeLost(Ownership owner) {
+        return !owner.disturbances().isEmpty()
+                || !owner.longPolls().isEmpty()
+                || timeouts.stepNs() < TimeRange.INFINITY_NS;
+    }
+
     private boolean hasLostStep(Sender executor) {
         return losses.stream().anyMatch(loss -> loss.executor().equals(executor));
     }
 
     private List<Loss> listLosses(Ownership owner, long claimNs, long deadlineNs, @Nullable Sender successor) {
-        if (claimNs > owner.exitNs()) {
+        if (claimNs > owner.exitNs() || !mayBeLost(owner)) {
             return List.of();
         }
         Handover handover = new Handover(owner, claimNs, deadlineNs, successor, timeouts, certainty);
@@ -173,16 +179,11 @@ public final class LossMatcher {
 
     /** A displaced owner goes on once it can. One that shows much later may have claimed the step after the loss. */
     private boolean followsPromptly(Ownership owner, Loss loss) {
-        // Being given a workflow explains only the first claim of its first step.
-        boolean isFromOutbox = owner.isInferred()
-                && (owner.isRelayed()
-                        || owner.dependencyNs().isPresent()
-                        || (owner.wasGivenWorkflow() && losses.isEmpty()));
         // An owner that kept its lease has no backlog from a hold.
         long limitNs = loss.type().isAvoidable() ? timeouts.stallNs() : timeouts.getSettlementNs() / 2;
         return owner.attemptTimesNs().isEmpty()
                 || owner.measureIdleNs(
                                 Math.max(loss.timeNs(), loss.cause().period().maxNs()))
-                        <= (isFromOutbox ? timeouts.recoveryNs() : limitNs);
+                        <= (owner.isInferred() ? timeouts.recoveryNs() : limitNs);
     }
 }

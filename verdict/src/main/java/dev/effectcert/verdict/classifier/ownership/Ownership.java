@@ -16,9 +16,9 @@ import java.util.stream.Stream;
  *
  * @param start the execution's first record or, if it left none, the record that shows the step abandoned
  * @param earliestClaimNs the executor cannot have had the step before this
- * @param namedNs when the executor's links first carried the workflow's id, or infinity
+ * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
+ *     id; otherwise infinity
  * @param dependencyNs when the executor itself first sent a step on which this one depends, if it did by {@code startNs}
- * @param wasGivenWorkflow whether this is a first step that needs no dispatch, and its workflow was submitted to the executor's host
  * @param exitNs the executor was gone by this time
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began
@@ -32,9 +32,9 @@ record Ownership(
         Recorded<?> start,
         long startNs,
         long earliestClaimNs,
-        long namedNs,
+        long workflowLeaseNs,
         OptionalLong dependencyNs,
-        boolean wasGivenWorkflow,
+
         long exitNs,
         long completionNs,
         long dependentNs,
@@ -50,10 +50,6 @@ record Ownership(
         return start.event() instanceof Attempt attempt
                 && !attemptTimesNs.isEmpty()
                 && !attempt.sender().equals(executor);
-    }
-
-    boolean isRelayed() {
-        return start.event() instanceof Attempt attempt && attempt.sender().host() != executor.host();
     }
 
     /** Returns whether the store could grant a step at {@code timeNs} without any further request of the executor. */

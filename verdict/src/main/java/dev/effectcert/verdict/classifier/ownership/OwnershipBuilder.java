@@ -77,9 +77,9 @@ final class OwnershipBuilder {
                             .orElse(execution.start()),
                     execution.attempts(),
                     traits.namesWorkflows()));
-            boolean mayPrecedeTriggers = certainty == Certainty.POSSIBLE
-                    && (traits.relaysDeliveries() || wasLateWithDependency(execution.executor()));
-            for (Sender executor : listOtherExecutors(execution, traits.relaysDeliveries())) {
+            // An outbox may have held the dependency's delivery too.
+            boolean mayPrecedeTriggers = certainty == Certainty.POSSIBLE && traits.hasOutbox();
+            for (Sender executor : listOtherExecutors(execution, traits)) {
                 candidates.add(createOwnership(
                         executor,
                         mayPrecedeTriggers ? submission : openings,
@@ -141,27 +141,19 @@ final class OwnershipBuilder {
     }
 
     /** Without a gate entry the sender need not be the executor: it may have found the delivery in an outbox. */
-    private List<Sender> listOtherExecutors(Execution execution, boolean relaysDeliveries) {
+    private List<Sender> listOtherExecutors(Execution execution, EngineTraits traits) {
         Sender sender = execution.executor();
-        if (execution.start().event() instanceof GateEntered) {
+        if (execution.start().event() instanceof GateEntered
+                || (certainty == Certainty.PROVEN && !traits.hasOutbox())) {
             return List.of();
         }
-        return relaysDeliveries
+        return traits.relaysDeliveries()
                 ? history.incarnations().listAll().stream()
                         .filter(other -> !other.equals(sender))
                         .toList()
                 : IntStream.range(1, sender.incarnation())
                         .mapToObj(incarnation -> new Sender(sender.host(), incarnation))
                         .toList();
-    }
-
-    /** An outbox that held a dependency's delivery too shows that the body did not wait for that delivery. */
-    private boolean wasLateWithDependency(Sender sender) {
-        List<Recorded<Attempt>> attempts = step.getDependencyAttempts();
-        return attempts.stream()
-                .filter(own -> own.event().sender().equals(sender))
-                .anyMatch(own -> attempts.stream()
-                        .anyMatch(other -> !other.event().sender().equals(sender) && !clocks.isBefore(own, other)));
     }
 
     private Ownership createOwnership(
@@ -189,12 +181,6 @@ final class OwnershipBuilder {
             disturbances.removeIf(hold -> (hold.kind() == Kind.MESSAGE_HOLD || hold.kind() == Kind.CLOSED_HOLD)
                     && hold.period().minNs() < claimNs - timeouts.stallNs());
         }
-        boolean wasGivenWorkflow = step.getStep() == workflow.firstStep()
-                && !workflow.awaitsDispatch()
-                && history.log()
-                        .findSubmission(workflow)
-                        .filter(submission -> submission.event().host() == executor.host())
-                        .isPresent();
         long namedNs = history.claimBounds().findBoundNs(workflow, executor).orElse(TimeRange.INFINITY_NS);
         return new Ownership(
                 executor,
@@ -202,9 +188,11 @@ final class OwnershipBuilder {
                 start,
                 startNs,
                 namesWorkflows ? Math.max(claimNs, findClaimBoundNs(namedNs, startNs, disturbances)) : claimNs,
-                namedNs,
+                step.getDependencyAttempts().stream()
+                                .allMatch(attempt -> attempt.event().sender().equals(executor))
+                        ? namedNs
+                        : TimeRange.INFINITY_NS,
                 dependencyNs,
-                wasGivenWorkflow,
                 lifetime.maxNs(),
                 selectFirstDeadlineNs(history.log().findCompletion(workflow).stream(), agent),
                 selectFirstDeadlineNs(step.getDependentStarts().stream(), agent),
@@ -219,12 +207,22 @@ final class OwnershipBuilder {
     /** Returns the earliest claim of an executor whose links first carried the workflow's id at {@code namedNs}. */
     private long findClaimBoundNs(long namedNs, long startNs, List<Disturbance> disturbances) {
 
-        // An engine may claim by a key of its own and read the workflow next, and a fault can come between the two.
-        TimeRange approach = new TimeRange(namedNs - timeouts.stallNs(), namedNs);
-        boolean followsFault = disturbances.stream()
-                .filter(fault -> fault.kind() == Kind.SERVICE_OUTAGE || Ownership.HOLD_KINDS.contains(fault.kind()))
-                .anyMatch(fault -> fault.period().overlapsRange(approach));
-        return namedNs > startNs || followsFault ? -TimeRange.INFINITY_NS : namedNs - timeouts.getRecordDelayNs();
+        if (namedNs > startNs) {
+            return -TimeRange.INFINITY_NS;
+        }
+        // An engine may claim by a key of its own and read the workflow next, and a delay can come between the two.
+        List<TimeRange> delays = disturbances.stream()
+                .filter(cause -> cause.kind().isNoise()
+                        || cause.kind() == Kind.SERVICE_OUTAGE
+                        || Ownership.HOLD_KINDS.contains(cause.kind()))
+                .map(cause ->
+                        new TimeRange(cause.period().minNs(), cause.period().maxNs() + timeouts.stallNs()))
+                .toList();
+        return TimeRange.mergeRanges(delays).stream()
+                        .filter(delay -> delay.containsTime(namedNs))
+                        .mapToLong(TimeRange::minNs)
+                        .reduce(namedNs, Math::min)
+                - timeouts.getRecordDelayNs();
     }
 
     private long selectStartNs(Recorded<?> record, int agent) {

@@ -16,7 +16,7 @@ final class WorkflowLeaseRule implements LossRule {
         return handover.owner()
                 .streamHolds()
                 .filter(hold -> hold.period().getLengthNs() >= takeoverNs
-                        && handover.owner().namedNs() < hold.period().maxNs())
+                        && handover.owner().workflowLeaseNs() < hold.period().maxNs())
                 .filter(hold -> hold.period().maxNs() <= handover.claimNs()
                         && handover.deadlineNs() <= hold.period().maxNs() + takeoverNs)
                 .map(hold -> handover.createLoss(LeaseExpiryRule.AGED_TYPE, handover.claimNs(), hold));
