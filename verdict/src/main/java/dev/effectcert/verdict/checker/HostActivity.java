@@ -9,7 +9,7 @@ final class HostActivity {
     private HostActivity() {}
 
     /**
-     * Returns whether a fault or a stall may have touched {@code host} after {@code start} and before {@code end}.
+     * Returns whether a fault may have touched {@code host} after {@code start} and before {@code end}.
      *
      * @param start a record of the agent of {@code host}
      */
@@ -19,6 +19,7 @@ final class HostActivity {
                 start.timeNs() + 1, history.clocks().convertTime(end, agent).maxNs());
         return history.disturbances()
                 .streamForHost(host, agent)
+                .filter(disturbance -> !disturbance.kind().isNoise())
                 .anyMatch(disturbance -> history.clocks()
                         .convertRange(disturbance.period(), disturbance.agent(), agent)
                         .overlapsRange(period));

@@ -159,7 +159,7 @@ final class ResendAnalysis {
             delays.addAll(convertPeriods(history.disturbances().streamForHost(host, attempt.getAgent()), agent));
             delays.addAll(convertPeriods(
                     history.links()
-                            .streamForSender(attempt.event().sender(), 0, TimeRange.INFINITY_NS)
+                            .streamForSender(attempt.event().sender())
                             .filter(delay -> delay.kind() != Disturbance.Kind.UNMEASURED_SERVICE),
                     agent));
             history.streams()

@@ -73,14 +73,15 @@ public final class RepeatClassifier {
                 > 1) {
             return createFinding(step, Reason.REPEATED_EFFECT, "under different logical ids", List.of());
         }
-        return matchRepeats(step, Certainty.PROVEN)
+        LossMatcher doubts = new LossMatcher(history, timeouts, step, Certainty.POSSIBLE);
+        Optional<Match> possibleMatch = doubts.matchRepeats(traits);
+        Optional<Match> provenMatch = doubts.isUndisturbed()
+                ? Optional.empty()
+                : new LossMatcher(history, timeouts, step, Certainty.PROVEN).matchRepeats(traits);
+        return provenMatch
                 .map(match -> describeExplained(step, match))
-                .or(() -> matchRepeats(step, Certainty.POSSIBLE).map(match -> describeUndetermined(step, match)))
+                .or(() -> possibleMatch.map(match -> describeUndetermined(step, match)))
                 .orElseGet(() -> describeUnjustified(step));
-    }
-
-    private Optional<Match> matchRepeats(StepRecords step, Certainty certainty) {
-        return new LossMatcher(history, timeouts, step, certainty).matchRepeats(traits);
     }
 
     private Finding describeExplained(StepRecords step, Match match) {

@@ -5,8 +5,6 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,13 +29,16 @@ public final class ClaimBounds {
         }
     }
 
-    /** Returns the earliest bound, on the clock of the agent of {@code sender}. */
-    public OptionalLong findBoundNs(PlannedWorkflow workflow, Sender sender) {
+    /** Returns the earliest bound, on the clock of the agent of {@code sender}, or infinity. */
+    public long findBoundNs(PlannedWorkflow workflow, Sender sender) {
         LongArrayList bounds = boundsByWorkflow[workflow.index()];
-        return IntStream.range(0, bounds.size() / 2)
-                .filter(index -> bounds.getLong(2 * index) == encodeSender(sender))
-                .mapToLong(index -> bounds.getLong(2 * index + 1))
-                .min();
+        long earliestNs = TimeRange.INFINITY_NS;
+        for (int index = 0; index < bounds.size(); index += 2) {
+            if (bounds.getLong(index) == encodeSender(sender)) {
+                earliestNs = Math.min(earliestNs, bounds.getLong(index + 1));
+            }
+        }
+        return earliestNs;
     }
 
     private static long encodeSender(Sender sender) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -62,8 +63,15 @@ public final class Disturbances {
 
     /** Streams what affected any incarnation of {@code host}, its {@code agent}, or the services. */
     public Stream<Disturbance> streamForHost(int host, int agent) {
-        return Stream.of(byHost.getOrDefault(host, List.of()), byAgent.getOrDefault(agent, List.of()), serviceOutages)
-                .flatMap(List::stream);
+        Stream.Builder<Disturbance> disturbances = Stream.builder();
+        forEachOfHost(host, agent, disturbances);
+        return disturbances.build();
+    }
+
+    public void forEachOfHost(int host, int agent, Consumer<Disturbance> consumer) {
+        byHost.getOrDefault(host, List.of()).forEach(consumer);
+        byAgent.getOrDefault(agent, List.of()).forEach(consumer);
+        serviceOutages.forEach(consumer);
     }
 
     public Stream<Disturbance> streamHostExits() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,7 +35,7 @@ public final class LinkDisturbances {
 
     LinkDisturbances(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
         stallNs = plan.getStallThreshold().toNanos();
-        addWaits(plan, log, disturbances);
+        addWaits(plan, log);
         addClosedConnections(plan, log, clocks, disturbances);
         for (Recorded<StatusDelayed> delay : log.listEvents(StatusDelayed.class)) {
             addDisturbance(Disturbance.createMeasured(
@@ -54,11 +55,25 @@ public final class LinkDisturbances {
         }
     }
 
-    /** Streams the disturbances of {@code sender} that overlap a range on its agent's clock, without its long polls. */
-    public Stream<Disturbance> streamForSender(Sender sender, long fromNs, long toNs) {
-        return bySender.getOrDefault(sender, Map.of()).values().stream()
-                .flatMap(byEnd -> byEnd.tailMap(fromNs).values().stream()
-                        .takeWhile(disturbance -> disturbance.period().minNs() <= toNs));
+    /** Streams all disturbances of {@code sender} but its long polls. */
+    public Stream<Disturbance> streamForSender(Sender sender) {
+        Stream.Builder<Disturbance> disturbances = Stream.builder();
+        forEachOfSender(sender, TimeRange.UNBOUNDED, disturbances);
+        return disturbances.build();
+    }
+
+    /** Passes {@code consumer} those that overlap {@code window}, which is on the clock of the agent of {@code sender}. */
+    public void forEachOfSender(Sender sender, TimeRange window, Consumer<Disturbance> consumer) {
+        for (NavigableMap<Long, Disturbance> byEnd :
+                bySender.getOrDefault(sender, Map.of()).values()) {
+            // A stream of a view would count all of its entries first.
+            for (Disturbance disturbance : byEnd.tailMap(window.minNs()).values()) {
+                if (disturbance.period().minNs() > window.maxNs()) {
+                    break;
+                }
+                consumer.accept(disturbance);
+            }
+        }
     }
 
     /** Lists the long polls of {@code sender} around a range on its agent's clock, including all that overlap it. */
@@ -70,7 +85,7 @@ public final class LinkDisturbances {
                 .values());
     }
 
-    private void addWaits(Plan plan, RunLog log, Disturbances disturbances) {
+    private void addWaits(Plan plan, RunLog log) {
         RequestShapes shapes = new RequestShapes(plan, log);
         Duration takeoverTimeout = plan.getManifest().timings().takeoverTimeout();
         long takeoverNs = takeoverTimeout == null ? TimeRange.INFINITY_NS : takeoverTimeout.toNanos();

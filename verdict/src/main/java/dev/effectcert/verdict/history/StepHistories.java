@@ -157,9 +157,7 @@ public final class StepHistories {
     }
 
     private Stream<Disturbance> streamDisturbances(Sender sender, int agent) {
-        return Stream.concat(
-                disturbances.streamForHost(sender.host(), agent),
-                links.streamForSender(sender, 0, TimeRange.INFINITY_NS));
+        return Stream.concat(disturbances.streamForHost(sender.host(), agent), links.streamForSender(sender));
     }
 
     private static Optional<Sender> findSender(Event event) {

@@ -214,11 +214,15 @@ public final class StepRecords {
         return Disturbance.createForRecord(kind, sender, end, start.timeNs(), end.timeNs());
     }
 
-    public Stream<Disturbance> streamRefusals(String executionId) {
-        return listEvents(AttemptRefused.class).stream()
-                .filter(refusal -> refusal.event().executionId().equals(executionId))
-                .map(refusal -> Disturbance.createMeasured(
+    public List<Disturbance> listRefusals(String executionId) {
+        List<Disturbance> refusals = new ArrayList<>();
+        for (Recorded<AttemptRefused> refusal : listEvents(AttemptRefused.class)) {
+            if (refusal.event().executionId().equals(executionId)) {
+                refusals.add(Disturbance.createMeasured(
                         Kind.REFUSED_ATTEMPT, refusal.event().sender(), refusal, 0));
+            }
+        }
+        return refusals;
     }
 
     /** Maps the id of each attempt that was not promptly acked to the wait for its ack. */

@@ -11,10 +11,12 @@ import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.history.TimeRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Selects what touched one executor of a step, and puts it on that executor's clock. A proof gets no noise. */
@@ -23,6 +25,7 @@ final class DisturbanceSelector {
     private final StepRecords step;
     private final EngineTimeouts timeouts;
     private final Certainty certainty;
+    private final List<Disturbance> claims;
     private final Map<RecordId, Disturbance> anomalies;
     private final Map<Integer, Long> lastRecordNsByAgent = new HashMap<>();
 
@@ -32,36 +35,49 @@ final class DisturbanceSelector {
         this.timeouts = timeouts;
         this.certainty = certainty;
         anomalies = step.indexAckAnomalies();
+        claims = new ArrayList<>(step.listHolds());
+        claims.removeIf(hold -> hold.kind() == Kind.GATE_HOLD);
     }
 
-    /** Leaves out what ended too long before {@code claimNs} to have aged a lease. */
+    /** Returns a new list, without what ended too long before {@code claimNs} to have aged a lease. */
     List<Disturbance> selectDisturbances(Sender executor, int agent, long claimNs, List<Recorded<Attempt>> attempts) {
         TimeRange window = new TimeRange(
                 claimNs - timeouts.getSettlementNs(),
                 lastRecordNsByAgent.computeIfAbsent(agent, this::findLastRecordNs));
-        Stream<Disturbance> ofExecutor = Stream.of(
-                        history.disturbances().streamForHost(executor.host(), agent),
-                        step.listHolds().stream().filter(hold -> hold.kind() != Kind.GATE_HOLD),
-                        history.links().streamForSender(executor, window.minNs(), window.maxNs()),
-                        streamPeerExits(executor))
-                .flatMap(Function.identity())
-                .filter(disturbance ->
-                        disturbance.agent() != agent || disturbance.period().overlapsRange(window))
-                .filter(disturbance -> disturbance.sender() == null || executor.equals(disturbance.sender()));
-        Stream<Disturbance> ofAttempts = Stream.concat(
-                attempts.stream().flatMap(attempt -> Stream.ofNullable(anomalies.get(attempt.id()))),
-                attempts.isEmpty()
-                        ? Stream.empty()
-                        : step.streamRefusals(attempts.getFirst().event().executionId()));
-        return Stream.concat(ofExecutor, ofAttempts)
-                .filter(disturbance -> certainty == Certainty.POSSIBLE || isProven(disturbance))
-                .map(disturbance -> convertDisturbance(disturbance, agent))
-                .filter(disturbance -> disturbance.period().getLengthNs() >= 0
-                        && disturbance.period().overlapsRange(window))
-                .flatMap(disturbance -> disturbance.kind() == Kind.HOST_STALL
-                        ? splitStall(disturbance, executor)
-                        : Stream.of(disturbance))
-                .toList();
+        List<Disturbance> selected = new ArrayList<>();
+        Consumer<Disturbance> selector = disturbance -> {
+            if (disturbance.sender() == null || executor.equals(disturbance.sender())) {
+                addDisturbance(disturbance, agent, window, selected);
+            }
+        };
+        history.disturbances().forEachOfHost(executor.host(), agent, selector);
+        claims.forEach(selector);
+        history.links().forEachOfSender(executor, window, selector);
+        if (history.run().manifest().capabilities().contains(Capability.PEER_LINKS)) {
+            streamPeerExits(executor).forEach(selector);
+        }
+        for (Recorded<Attempt> attempt : attempts) {
+            Disturbance anomaly = anomalies.get(attempt.id());
+            if (anomaly != null) {
+                addDisturbance(anomaly, agent, window, selected);
+            }
+        }
+        if (!attempts.isEmpty()) {
+            step.listRefusals(attempts.getFirst().event().executionId())
+                    .forEach(refusal -> addDisturbance(refusal, agent, window, selected));
+        }
+        return selected;
+    }
+
+    private void addDisturbance(Disturbance disturbance, int agent, TimeRange window, List<Disturbance> selected) {
+        if ((disturbance.agent() == agent && !disturbance.period().overlapsRange(window))
+                || (certainty == Certainty.PROVEN && !isProven(disturbance))) {
+            return;
+        }
+        Disturbance converted = convertDisturbance(disturbance, agent);
+        if (converted.period().getLengthNs() >= 0 && converted.period().overlapsRange(window)) {
+            selected.addAll(converted.kind() == Kind.HOST_STALL ? splitStall(converted) : List.of(converted));
+        }
     }
 
     /** An agent that stalled during a wait may have timed its own stall. */
@@ -72,10 +88,15 @@ final class DisturbanceSelector {
     }
 
     /** A host that sent any effect during a gap in its health checks was running then. */
-    private Stream<Disturbance> splitStall(Disturbance stall, Sender executor) {
-        return history.streams().listPeriodsWithoutAttempts(executor.host(), stall.period()).stream()
+    private List<Disturbance> splitStall(Disturbance stall) {
+        return history
+                .streams()
+                .listPeriodsWithoutAttempts(
+                        Objects.requireNonNull(stall.sender()).host(), stall.period())
+                .stream()
                 .filter(period -> period.equals(stall.period()) || period.getLengthNs() >= timeouts.stallNs())
-                .map(stall::withPeriod);
+                .map(stall::withPeriod)
+                .toList();
     }
 
     /** Nothing after the step's last attempt can precede one of its executions. */
@@ -91,9 +112,7 @@ final class DisturbanceSelector {
 
     private Stream<Disturbance> streamPeerExits(Sender executor) {
         Manifest manifest = history.run().manifest();
-        if (!manifest.capabilities().contains(Capability.PEER_LINKS)) {
-            return Stream.empty();
-        }
+
         return history.disturbances()
                 .streamHostExits()
                 .filter(exit -> !executor.equals(exit.sender()))

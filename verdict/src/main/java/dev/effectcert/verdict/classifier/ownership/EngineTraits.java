@@ -4,7 +4,6 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
-import dev.effectcert.verdict.history.TimeRange;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,10 +25,9 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
             if (workflow.purpose() == PlannedWorkflow.Purpose.CONTROL
                     || workflow.purpose() == PlannedWorkflow.Purpose.RACE) {
                 step.getExecutions()
-                        .forEach(execution -> namings.add(history.claimBounds()
-                                        .findBoundNs(workflow, execution.executor())
-                                        .orElse(TimeRange.INFINITY_NS)
-                                <= execution.start().timeNs()));
+                        .forEach(execution ->
+                                namings.add(history.claimBounds().findBoundNs(workflow, execution.executor())
+                                        <= execution.start().timeNs()));
             }
         }
         return new EngineTraits(

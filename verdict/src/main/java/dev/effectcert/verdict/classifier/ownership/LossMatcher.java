@@ -34,6 +34,7 @@ public final class LossMatcher {
     private final List<Loss> losses = new ArrayList<>();
     private int tryCount;
     private boolean isCutShort;
+    private boolean isUndisturbed;
 
     public LossMatcher(RunHistory history, EngineTimeouts timeouts, StepRecords step, Certainty certainty) {
         this.timeouts = timeouts;
@@ -44,12 +45,19 @@ public final class LossMatcher {
 
     /** Returns one loss for each repeat. A search that is cut short proves nothing, and leaves a match possible. */
     public Optional<Match> matchRepeats(EngineTraits traits) {
-        if (tryEachOwner(
-                builder.listExecutions(traits), (owner, later) -> appendOwner(owner, owner.earliestClaimNs(), later))) {
+        List<List<Ownership>> executions = builder.listExecutions(traits);
+        isUndisturbed = executions.stream().flatMap(List::stream).noneMatch(this::mayBeLost);
+        if (!isUndisturbed
+                && tryEachOwner(executions, (owner, later) -> appendOwner(owner, owner.earliestClaimNs(), later))) {
             return Optional.of(Match.create(order, losses, timeouts));
         }
         return Optional.of(new Match(List.of(), Optional.empty()))
                 .filter(_ -> isCutShort && certainty == Certainty.POSSIBLE);
+    }
+
+    /** Returns whether {@link #matchRepeats} found nothing at all that had touched an executor. */
+    public boolean isUndisturbed() {
+        return isUndisturbed;
     }
 
     /** Returns the loss of an executor after {@code opening} and before {@code end}, which shows the step abandoned. */

@@ -174,14 +174,13 @@ final class OwnershipBuilder {
                 .filter(attempt -> attempt.event().sender().equals(executor) && attempt.timeNs() <= startNs)
                 .mapToLong(Recorded::timeNs)
                 .min();
-        List<Disturbance> disturbances =
-                new ArrayList<>(selector.selectDisturbances(executor, agent, claimNs, attempts));
+        List<Disturbance> disturbances = selector.selectDisturbances(executor, agent, claimNs, attempts);
         if (dependencyNs.orElse(TimeRange.INFINITY_NS) > claimNs) {
             // A message that was held before the step was claimable belongs to another step.
             disturbances.removeIf(hold -> (hold.kind() == Kind.MESSAGE_HOLD || hold.kind() == Kind.CLOSED_HOLD)
                     && hold.period().minNs() < claimNs - timeouts.stallNs());
         }
-        long namedNs = history.claimBounds().findBoundNs(workflow, executor).orElse(TimeRange.INFINITY_NS);
+        long namedNs = history.claimBounds().findBoundNs(workflow, executor);
         return new Ownership(
                 executor,
                 agent,
@@ -194,8 +193,9 @@ final class OwnershipBuilder {
                         : TimeRange.INFINITY_NS,
                 dependencyNs,
                 lifetime.maxNs(),
-                selectFirstDeadlineNs(history.log().findCompletion(workflow).stream(), agent),
-                selectFirstDeadlineNs(step.getDependentStarts().stream(), agent),
+                selectFirstDeadlineNs(
+                        history.log().findCompletion(workflow).map(List::of).orElse(List.of()), agent),
+                selectFirstDeadlineNs(step.getDependentStarts(), agent),
                 attempts.stream()
                         .map(attempt -> selectStartNs(attempt, agent))
                         .sorted()
@@ -229,9 +229,11 @@ final class OwnershipBuilder {
         return certainty.selectStartNs(clocks.convertTime(record, agent));
     }
 
-    private long selectFirstDeadlineNs(Stream<? extends Recorded<?>> records, int agent) {
-        return records.mapToLong(record -> certainty.selectDeadlineNs(clocks.convertTime(record, agent)))
-                .min()
-                .orElse(TimeRange.INFINITY_NS);
+    private long selectFirstDeadlineNs(List<? extends Recorded<?>> records, int agent) {
+        long firstNs = TimeRange.INFINITY_NS;
+        for (Recorded<?> record : records) {
+            firstNs = Math.min(firstNs, certainty.selectDeadlineNs(clocks.convertTime(record, agent)));
+        }
+        return firstNs;
     }
 }
