@@ -19,6 +19,9 @@ import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -66,6 +69,39 @@ class ExperimentLossesTest {
                 .sendEffect(A, "first", 10)
                 .sendEffect(B, "second", 15)
                 .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3010, UNJUSTIFIED_REPEAT", "490, EXPLAINED_REPEAT"})
+    void shouldFailRivalsThatLearnedOfTheWorkflowOnlyFromTheirReleasedPolls(long namedMs, Reason expected) {
+        var script = scriptStep().sendEffect(A, "first", 3050).sendEffect(B, "second", 3100);
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
+        for (Sender rival : List.of(A, B)) {
+            script.addEvent(3000, new MessageHeld(rival, "poll", true, true, 0, false, 2_500_000_000L))
+                    .delayService(rival, "poll", 500, 3001, 2501)
+                    .addEvent(namedMs, new WorkflowNamed(workflow, rival, 0));
+        }
+        script.assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-2500, UNJUSTIFIED_REPEAT", "-1950, EXPLAINED_REPEAT"})
+    void shouldCarryAHoldIntoTheNextStepOnlyUnderAnUnexpiredWorkflowLease(long holdMs, Reason expected) {
+        scriptRepeat(30)
+                .sendNeighbor(-1, A, 0)
+                .holdRequest(A, 0, false, holdMs, 20)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldFailAResumedHostThatStartsAStepWhichAnotherBeganInItsPause() {
+        scriptStep()
+                .injectFault(PAUSE, A, -5000, 15)
+                .stallHost(A, -5000, 16)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(B, "first", 10)
+                .sendEffect(A, "second", 40)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
     }
 
     @Test

@@ -29,9 +29,11 @@ class ManifestContradictionTest {
     }
 
     @Test
-    void shouldBlockAnotherHostAfterTheRecoveryDeadlineUnlessTheOwnerStalled() {
+    void shouldBlockAnotherHostAfterTheRecoveryDeadlineEvenIfTheOwnerStalled() {
         recoverCrashedStep(B, 17_000).assertReasons(CRASH_RECOVERY, UNDECLARED_TAKEOVER);
-        recoverCrashedStep(B, 17_000).stallHost(RESTARTED_A, 7000, 9000).assertReasons(CRASH_RECOVERY);
+        recoverCrashedStep(B, 17_000)
+                .stallHost(RESTARTED_A, 7000, 9000)
+                .assertReasons(CRASH_RECOVERY, UNDECLARED_TAKEOVER);
     }
 
     @Test

@@ -14,7 +14,6 @@ import dev.effectcert.verdict.classifier.ownership.EngineTraits;
 import dev.effectcert.verdict.classifier.ownership.LossMatcher;
 import dev.effectcert.verdict.classifier.ownership.Match;
 import dev.effectcert.verdict.history.Clocks;
-import dev.effectcert.verdict.history.Disturbance.Kind;
 import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
@@ -124,7 +123,7 @@ public final class RepeatClassifier {
         Clocks clocks = history.clocks();
         return timeouts.stepNs() == TimeRange.INFINITY_NS
                 && step.getExecutions().stream()
-                        .filter(owner -> owner.start().event() instanceof GateEntered && !isStopping(owner))
+                        .filter(owner -> owner.start().event() instanceof GateEntered && !hasFaultInBody(owner))
                         .anyMatch(owner -> step.getExecutions().stream()
                                 .filter(other -> !other.equals(owner))
                                 .map(Execution::start)
@@ -139,11 +138,13 @@ public final class RepeatClassifier {
                                 .isPresent());
     }
 
-    private boolean isStopping(Execution execution) {
+    private boolean hasFaultInBody(Execution execution) {
         Recorded<Attempt> attempt = execution.attempts().getFirst();
         return history.disturbances()
                 .streamForHost(attempt.event().sender().host(), attempt.getAgent())
-                .anyMatch(stop -> stop.kind() == Kind.STOP && stop.period().containsTime(attempt.timeNs()));
+                .anyMatch(fault -> !fault.kind().isNoise()
+                        && fault.period()
+                                .overlapsRange(new TimeRange(execution.start().timeNs(), attempt.timeNs())));
     }
 
     /**

@@ -9,10 +9,10 @@ import java.util.stream.Stream;
 
 /**
  * For each workflow and host incarnation, the start of the first request or reply that named the workflow. A run can
- * have one for each step, so each takes two longs. All scanning threads add records; queries follow the last of them.
+ * have one for each step, so each takes three longs. All scanning threads add records; queries follow the last of them.
  */
 public final class ClaimBounds {
-    /** Each list alternates an encoded sender and its bound. */
+    /** Each list holds triples of an encoded sender, its bound and the time of its record. */
     private final LongArrayList[] boundsByWorkflow;
 
     ClaimBounds(Plan plan) {
@@ -26,16 +26,26 @@ public final class ClaimBounds {
         synchronized (bounds) {
             bounds.add(encodeSender(naming.sender()));
             bounds.add(timeNs - naming.requestAgeNs());
+            bounds.add(timeNs);
         }
     }
 
     /** Returns the earliest bound, on the clock of the agent of {@code sender}, or infinity. */
     public long findBoundNs(PlannedWorkflow workflow, Sender sender) {
+        return findEarliestNs(workflow, sender, 1);
+    }
+
+    /** Returns when the first such message reached the proxy, or infinity. */
+    public long findArrivalNs(PlannedWorkflow workflow, Sender sender) {
+        return findEarliestNs(workflow, sender, 2);
+    }
+
+    private long findEarliestNs(PlannedWorkflow workflow, Sender sender, int offset) {
         LongArrayList bounds = boundsByWorkflow[workflow.index()];
         long earliestNs = TimeRange.INFINITY_NS;
-        for (int index = 0; index < bounds.size(); index += 2) {
+        for (int index = 0; index < bounds.size(); index += 3) {
             if (bounds.getLong(index) == encodeSender(sender)) {
-                earliestNs = Math.min(earliestNs, bounds.getLong(index + 1));
+                earliestNs = Math.min(earliestNs, bounds.getLong(index + offset));
             }
         }
         return earliestNs;

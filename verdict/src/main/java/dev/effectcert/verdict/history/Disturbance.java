@@ -43,6 +43,8 @@ public record Disturbance(
         LINK_PARTITION("a partition from services or peers of %s"),
         /** The message blocked no other, and is no part of the traffic of an idle host. */
         MESSAGE_HOLD("a message that the harness held for %s"),
+        /** A request that an idle host sends too: a poll, a recovery scan or the renewal of a host's lease. */
+        POLL_HOLD("a periodic request that the harness held for %s"),
         /** Any other held message. It can keep a host from renewing the lease of any step. */
         LINK_HOLD("messages that the harness held for %s"),
         /** From the start of a winning claim in a race until its report, in which the harness holds its replies. */

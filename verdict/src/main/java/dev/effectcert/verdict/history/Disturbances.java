@@ -189,8 +189,8 @@ public final class Disturbances {
     private void addExperimentActions(RunLog log) {
         for (Recorded<MessageHeld> record : log.listEvents(MessageHeld.class)) {
             MessageHeld hold = record.event();
-            Kind kind = hold.idleTraffic() || hold.blockedMessageCount() > 0 ? Kind.LINK_HOLD : Kind.MESSAGE_HOLD;
-            addDisturbance(Disturbance.createMeasured(kind, hold.sender(), record, hold.durationNs()));
+
+            addDisturbance(Disturbance.createMeasured(classifyHold(hold), hold.sender(), record, hold.durationNs()));
             if (hold.connectionClosed()) {
                 addDisturbance(Disturbance.createMeasured(Kind.CLOSED_HOLD, hold.sender(), record, hold.durationNs()));
             }
@@ -204,6 +204,13 @@ public final class Disturbances {
                         reset.event().durationNs()));
             }
         }
+    }
+
+    private static Kind classifyHold(MessageHeld hold) {
+        if (hold.idleTraffic() && hold.fromHost()) {
+            return Kind.POLL_HOLD;
+        }
+        return hold.idleTraffic() || hold.blockedMessageCount() > 0 ? Kind.LINK_HOLD : Kind.MESSAGE_HOLD;
     }
 
     private static long findNextTimeNs(Recorded<?> exit, Stream<? extends Recorded<?>> records) {

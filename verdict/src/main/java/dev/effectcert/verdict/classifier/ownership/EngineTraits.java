@@ -19,10 +19,14 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
     public static EngineTraits fromHistory(RunHistory history) {
         List<StepRecords> steps =
                 history.sample().streamCalibrationSteps(history).parallel().toList();
+        // A cell has neither, and gates its steps instead.
+        boolean isCell = history.plan().getWorkflows().stream()
+                .allMatch(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.SCENARIO);
         Set<Boolean> namings = new HashSet<>();
         for (StepRecords step : steps) {
             PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
-            if (workflow.purpose() == PlannedWorkflow.Purpose.CONTROL
+            if (isCell
+                    || workflow.purpose() == PlannedWorkflow.Purpose.CONTROL
                     || workflow.purpose() == PlannedWorkflow.Purpose.RACE) {
                 step.getExecutions()
                         .forEach(execution ->

@@ -43,9 +43,11 @@ final class LeaseDoubtRule implements LossRule {
     private static long findOwnClaimNs(Handover handover) {
         Ownership owner = handover.owner();
         long claimNs = handover.claimNs();
-        // A fault's start is recorded before it is applied, and its end after it is undone.
+        // A fault's start is recorded before it is applied.
         return owner.streamDisturbances(Kind.PAUSE)
-                .map(pause -> pause.period().addMargin(-handover.timeouts().stallNs()))
+                .map(pause -> new TimeRange(
+                        pause.period().minNs() + handover.timeouts().stallNs(),
+                        pause.period().maxNs()))
                 .filter(pause -> pause.containsTime(claimNs) && !owner.isPolling(claimNs))
                 .mapToLong(pause -> Math.min(pause.maxNs(), owner.startNs()))
                 .reduce(Math.max(claimNs, owner.dependencyNs().orElse(claimNs)), Math::max);

@@ -43,7 +43,13 @@ record Ownership(
         List<Disturbance> longPolls) {
     /** The facts that keep an executor from being served by its store. */
     static final Set<Kind> HOLD_KINDS = Set.of(
-            Kind.PAUSE, Kind.LINK_PARTITION, Kind.MESSAGE_HOLD, Kind.LINK_HOLD, Kind.CLAIM_HOLD, Kind.SLOW_STORE);
+            Kind.PAUSE,
+            Kind.LINK_PARTITION,
+            Kind.MESSAGE_HOLD,
+            Kind.POLL_HOLD,
+            Kind.LINK_HOLD,
+            Kind.CLAIM_HOLD,
+            Kind.SLOW_STORE);
 
     /** Returns whether the executor is only inferred, because another process can have sent its delivery from an outbox. */
     boolean isInferred() {

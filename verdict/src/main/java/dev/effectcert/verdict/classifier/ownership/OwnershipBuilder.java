@@ -175,11 +175,9 @@ final class OwnershipBuilder {
                 .mapToLong(Recorded::timeNs)
                 .min();
         List<Disturbance> disturbances = selector.selectDisturbances(executor, agent, claimNs, attempts);
-        if (dependencyNs.orElse(TimeRange.INFINITY_NS) > claimNs) {
-            // A message that was held before the step was claimable belongs to another step.
-            disturbances.removeIf(hold -> (hold.kind() == Kind.MESSAGE_HOLD || hold.kind() == Kind.CLOSED_HOLD)
-                    && hold.period().minNs() < claimNs - timeouts.stallNs());
-        }
+        boolean continuesWorkflow = dependencyNs.orElse(TimeRange.INFINITY_NS) <= claimNs;
+        disturbances.removeIf(hold ->
+                belongsToAnotherStep(hold, claimNs, continuesWorkflow) || precedesClaim(hold, executor, startNs));
         long namedNs = history.claimBounds().findBoundNs(workflow, executor);
         return new Ownership(
                 executor,
@@ -202,6 +200,19 @@ final class OwnershipBuilder {
                         .toList(),
                 disturbances,
                 history.links().listLongPolls(executor, claimNs, startNs));
+    }
+
+    /** A message that was held before the step was claimable matters only to a workflow lease that had not yet ended. */
+    private boolean belongsToAnotherStep(Disturbance hold, long claimNs, boolean continuesWorkflow) {
+        return (hold.kind() == Kind.MESSAGE_HOLD || hold.kind() == Kind.CLOSED_HOLD)
+                && claimNs - hold.period().minNs() > (continuesWorkflow ? timeouts.takeoverNs() : timeouts.stallNs());
+    }
+
+    /** A host that learned of the workflow only when its poll was released had nothing to lose in that hold. */
+    private boolean precedesClaim(Disturbance hold, Sender executor, long startNs) {
+        return hold.kind() == Kind.POLL_HOLD
+                && new TimeRange(hold.period().maxNs() - timeouts.getRecordDelayNs(), startNs)
+                        .containsTime(history.claimBounds().findArrivalNs(workflow, executor));
     }
 
     /** Returns the earliest claim of an executor whose links first carried the workflow's id at {@code namedNs}. */
