@@ -37,6 +37,19 @@ The filter needs control of Raft's messages, so they travel over `transport`, wh
   timing out: it holds the server's monitor while it awaits the appender, which needs that monitor to report a higher
   term. The transport now reports the term itself. Side by side, the old code stalled in 2 of 5 trials and the new in none.
 
+## Elections on slow disks
+
+With the disks capped at 40 IOPS and the members paused for 2 s, no leader was elected until the cap was lifted, and nothing was logged. A
+vote costs three fsyncs on each side, and took 0.5 to 1.4 s against a timeout of 0.3 to 0.8 s. `RegistryFaultTest` reproduces
+it by delaying every call for 1 s: no write succeeded in 60 s.
+
+- A longer fixed timeout slows every failover, and only moves the limit. Not built.
+- Doubling the timeout whenever there is no leader would also slow the first election after an ordinary outage. Not built.
+- Restarting Ratis with other settings needs both peers for the guard, and one may be down. Not built.
+- Chosen: double it when a reply arrives late while there is no leader. Ratis has no setter, so two of its fields are set by
+  reflection. On the capped machines it rose to 1.2 to 3.2 s on two members and twice that on the third, and a leader was
+  elected within 7 s. Both runs in progress finished under the cap.
+
 ## Start-up
 
 From spawning three JVMs (C1 only, no application class archive) to the first write took 2.7 to 3.0 s at a load average
