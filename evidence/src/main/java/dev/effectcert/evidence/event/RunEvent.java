@@ -7,7 +7,7 @@ public sealed interface RunEvent extends Event {
 
     record PhaseStarted(Phase phase) implements RunEvent {}
 
-    /** The agent left out the rest of {@code phase}, because the engine had stopped making progress. */
+    /** The agent left out the rest of {@code phase}, because the engine had stopped making progress or bypassed the proxy. */
     record PhaseAbandoned(Phase phase, String cause) implements RunEvent {}
 
     /** Recorded for each scenario that ran, spares included. */
