@@ -9,11 +9,15 @@ import static dev.effectcert.verdict.Requirement.DELIVERY_WORKS;
 import static dev.effectcert.verdict.Requirement.NO_LOST_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
@@ -165,6 +169,42 @@ class MissingEffectClassifierTest {
     @Test
     void shouldNotBoundAnAbandonedStepByANextEffectThatArrivedEarlier() {
         abandonUntil(-20).injectFault(CRASH, REMOTE, 1000, 3000).assertReasons(NO_LOST_EFFECT);
+    }
+
+    @Test
+    void shouldAllowTheStepsAfterARefusedOneOnlyIfAllAreReportedAbandoned() {
+        var script = scriptMissingSuccessor();
+        script.addEvent(10, new AttemptRefused(script.step, A, "logical", "first", "first", Refusal.UNAVAILABLE));
+
+        script.completeWorkflow(100, script.step, script.step + 1).assertReasons(NO_LOST_EFFECT);
+        script.completeWorkflow(100, script.step).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        script.sendEffect(A, "first", 20)
+                .completeWorkflow(100, script.step + 1)
+                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+    }
+
+    @Test
+    void shouldAllowTheStepsAfterOneWhoseRetriesWereAllUnacknowledged() {
+        var script = scriptMissingSuccessor();
+        script.completeWorkflow(5000, script.step, script.step + 1);
+
+        script.sendEffect(A, "first", 10)
+                .delayAck(A, AckOutcome.CONNECTION_CLOSED, 10, 1010)
+                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        script.sendEffect(A, "first", 1100).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        script.delayAck(A, AckOutcome.WITHHELD, 1100, 3100).assertReasons(NO_LOST_EFFECT);
+    }
+
+    private static StepScript scriptMissingSuccessor() {
+        History history = History.create(Guarantee.EFFECTIVELY_ONCE);
+        PlannedWorkflow workflow = history.plan.getWorkflows().stream()
+                .filter(each ->
+                        each.purpose() == PlannedWorkflow.Purpose.LOAD && each.group() == 0 && each.stepCount() > 1)
+                .findFirst()
+                .orElseThrow();
+        var script = new StepScript(history, workflow.firstStep());
+        history.removeEvents(Attempt.class, attempt -> attempt.step() == script.step + 1);
+        return script;
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Runs each workflow as a DBOS workflow. DBOS claims a whole workflow by inserting its status row, so a dispatch is a
@@ -60,13 +61,10 @@ public final class DbosHost implements EngineHost {
 
     @Override
     public Optional<WorkflowStatus> getWorkflowStatus(String workflowId) {
-        return dbos
-                .listWorkflows(new ListWorkflowsInput()
-                        .withWorkflowIds(List.of(workflowId))
-                        .withLoadInput(false))
-                .stream()
-                .findFirst()
-                .map(row -> new WorkflowStatus(row.status() == WorkflowState.SUCCESS, List.of()));
+        return findRow(workflowId, /* loadsInput= */ false)
+                .map(row -> row.status() == WorkflowState.ERROR
+                        ? describeFailure(workflowId)
+                        : new WorkflowStatus(row.status() == WorkflowState.SUCCESS, List.of()));
     }
 
     @Override
@@ -75,6 +73,31 @@ public final class DbosHost implements EngineHost {
         String logicalId = DurableStepSequence.formatLogicalId(workflow.workflowId(), 0);
         DispatchScope.runProbe(
                 () -> gateway.probeClaim(dispatch.dispatchId(), logicalId, () -> claimWorkflow(workflow)));
+    }
+
+    private Optional<dev.dbos.transact.workflow.WorkflowStatus> findRow(String workflowId, boolean loadsInput) {
+        return dbos
+                .listWorkflows(new ListWorkflowsInput()
+                        .withWorkflowIds(List.of(workflowId))
+                        .withLoadInput(loadsInput))
+                .stream()
+                .findFirst();
+    }
+
+    /** A step's exception ends its workflow for good. Any other error leaves the workflow unfinished. */
+    private WorkflowStatus describeFailure(String workflowId) {
+        String workflowJson = (String)
+                findRow(workflowId, /* loadsInput= */ true).orElseThrow().input()[0];
+        int stepCount = Json.decode(workflowJson.getBytes(StandardCharsets.UTF_8), Workflow.class)
+                .steps()
+                .size();
+        return dbos.listWorkflowSteps(workflowId).stream()
+                .filter(step -> step.error() != null)
+                .findFirst()
+                .map(failed -> new WorkflowStatus(
+                        true,
+                        IntStream.range(failed.functionId(), stepCount).boxed().toList()))
+                .orElse(new WorkflowStatus(false, List.of()));
     }
 
     /** Returns the handle if DBOS runs {@code workflow} for this call. Every other caller gets a polling handle. */

@@ -1,6 +1,8 @@
 package dev.effectcert.verdict.classifier;
 
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -28,6 +30,9 @@ public final class MissingEffectClassifier {
     private final EngineTimeouts timeouts;
     private final Reason provenReason;
     private final BitSet abandonedSteps = new BitSet();
+    /** The abandoned steps that the receiver failed. */
+    private final BitSet failedSteps = new BitSet();
+
     private final BitSet requiredSteps = new BitSet();
     private final Map<Integer, StepRecords> recordsByStep = new HashMap<>();
 
@@ -59,6 +64,7 @@ public final class MissingEffectClassifier {
     public void addStep(StepRecords step) {
         if (requiredSteps.get(step.getStep())) {
             recordsByStep.put(step.getStep(), step);
+            failedSteps.set(step.getStep(), abandonedSteps.get(step.getStep()) && hasReceiverFailed(step));
         }
     }
 
@@ -76,9 +82,7 @@ public final class MissingEffectClassifier {
             return Optional.empty();
         }
         List<RecordId> records = List.of(submission.id(), completion.id());
-        // Under any guarantee, a step whose effect the receiver refused may be reported as failed.
-        if (abandonedSteps.get(step)
-                && !getRecords(step).listEvents(AttemptRefused.class).isEmpty()) {
+        if (abandonedSteps.get(step) && isPartOfReportedFailure(workflow, step)) {
             return Optional.empty();
         }
         if (!abandonedSteps.get(step) || history.run().manifest().guarantee() != Guarantee.AT_MOST_ONCE) {
@@ -94,6 +98,24 @@ public final class MissingEffectClassifier {
                 .filter(next -> !history.clocks().isBefore(next, opening))
                 .orElse(completion);
         return classifyAbandonment(getRecords(step), opening, end, records);
+    }
+
+    /** Under any guarantee, a step that the receiver failed may end its workflow, with its siblings and later steps. */
+    private boolean isPartOfReportedFailure(PlannedWorkflow workflow, int step) {
+        return failedSteps.get(workflow.firstStep(), workflow.firstStep() + workflow.stepCount()).stream()
+                .map(index -> workflow.firstStep() + index)
+                .anyMatch(failed ->
+                        failed <= step || workflow.getDependencies(failed).equals(workflow.getDependencies(step)));
+    }
+
+    /** A crash leaves one attempt without an ack, so only a second one shows that the engine retried and gave up. */
+    private static boolean hasReceiverFailed(StepRecords step) {
+        long unacknowledgedCount = step.listEvents(AckAnomaly.class).stream()
+                .filter(anomaly -> anomaly.event().outcome() != AckOutcome.LATE)
+                .count();
+        return !step.listEvents(AttemptRefused.class).isEmpty()
+                || (step.getAttempts().size() > 1
+                        && unacknowledgedCount >= step.getAttempts().size());
     }
 
     private Optional<Finding> classifyAbandonment(
