@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.TaskScope;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SupervisorTest {
+    private static final ServiceStarting STARTING = new ServiceStarting("store");
     private static final ServiceReady READY = new ServiceReady("store");
     private static final String EXIT_ON_REQUEST =
             "cd ${EFFECTCERT_DATA_DIRECTORY}; until rm exit 2>/dev/null; do sleep 0.01; done; exit 5";
@@ -50,7 +52,9 @@ class SupervisorTest {
                 .isInstanceOf(EngineStartException.class)
                 .hasMessageContainingAll(
                         "service-store exited with code 7", "command: sh -c echo", "no license for 8 hosts");
-        assertThat(recorder.events).hasSize(Supervisor.MAX_START_ATTEMPTS).containsOnly(new ServiceExited("store", 7));
+        assertThat(recorder.events)
+                .hasSize(2 * Supervisor.MAX_START_ATTEMPTS)
+                .containsOnly(STARTING, new ServiceExited("store", 7));
     }
 
     @Test
@@ -67,9 +71,9 @@ class SupervisorTest {
         service.ensureRunning();
         for (int exitCount = 1; exitCount <= Supervisor.MAX_UNREQUESTED_EXITS; exitCount++) {
             requestExit();
-            int expectedEventCount = 1 + 2 * exitCount;
+            int expectedEventCount = 2 + 3 * exitCount;
             await().pollInterval(Duration.ofMillis(5)).until(() -> recorder.events.size() == expectedEventCount);
-            assertThat(recorder.events).endsWith(new ServiceExited("store", 5), READY);
+            assertThat(recorder.events).endsWith(new ServiceExited("store", 5), STARTING, READY);
         }
         requestExit();
         await().until(failure::isDone);
@@ -88,7 +92,7 @@ class SupervisorTest {
         assertThat(service.isAvailable()).isFalse();
         service.releaseReservation();
         assertThat(service.isAvailable()).isTrue();
-        assertThat(recorder.events).containsExactly(READY, READY);
+        assertThat(recorder.events).containsExactly(STARTING, READY, STARTING, READY);
     }
 
     private void requestExit() throws IOException {
