@@ -55,6 +55,15 @@ public final class UploadPolicy {
                     "\"%s\" is not listed, and only listed paths are uploaded. List the files and directories that the engine needs under \"files\", without \".\", as in files: [%s]"
                             .formatted(name, commandPaths.isEmpty() ? "bin, lib" : String.join(", ", commandPaths)));
         }
+        for (String image : manifest.listImages()) {
+            checks.require(
+                    contents.files().stream()
+                            .anyMatch(name -> Path.of("/", name)
+                                    .startsWith(Path.of("/", image).normalize())),
+                    "image",
+                    "\"" + image
+                            + "\" is not a file or directory of the build; if it is a link, list it under \"files\"");
+        }
         for (String name : commandPaths) {
             checks.require(
                     Files.isDirectory(contents.resolvePath(name))

@@ -185,6 +185,15 @@ class BuildUploadTest {
         assertRefused("\"app/host\" is used by a command");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "ln -s /usr/bin/env app/image"})
+    void shouldRefuseAnImageThatIsNotInTheBuild(String script) throws Exception {
+        writeManifest("files: [app]\nservices: [{name: store, image: app/image, command: [store]}]");
+        runScript(script);
+
+        assertRefused("image: \"app/image\" is not a file or directory of the build");
+    }
+
     @Test
     void shouldNameAFileWhoseNameIsNotUtf8() throws Exception {
         writeManifest("files: [app]");

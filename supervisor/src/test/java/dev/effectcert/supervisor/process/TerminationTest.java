@@ -77,23 +77,21 @@ class TerminationTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "signal.sigwait(signals)",
-                "thread = threading.Thread(target=signal.sigwait, args=[signals]); thread.start(); thread.join()",
-                "while not signal.sigpending(): time.sleep(0.01)"
+                "$mask = pack 'Q', 1 << SIGTERM - 1; syscall $ARGV[0] + 0, $mask, 0, 0, 8",
+                "do { select undef, undef, undef, 0.01; sigpending $signals } until $signals->ismember(SIGTERM)"
             })
     void shouldSignalAParentThatWaitsForTheSignalWithoutAHandler(String waitStatement) throws IOException {
-        Files.writeString(directory.resolve("parent.py"), """
-                import signal, subprocess, threading, time
-                signals: set[int] = {signal.SIGTERM}
-                signal.pthread_sigmask(signal.SIG_BLOCK, signals)
-                worker = subprocess.Popen(
-                    ["sh", "-c", "sleep 0.2; exec perl engine.pl"],
-                    preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, signals))
-                %s
-                open("finish", "w").close()
-                worker.wait()
+        Files.writeString(directory.resolve("waiter.pl"), """
+                use POSIX;
+                $signals = POSIX::SigSet->new(SIGTERM);
+                sigprocmask SIG_BLOCK, $signals;
+                fork or sigprocmask(SIG_UNBLOCK, $signals), exec "perl", "engine.pl";
+                %s;
+                open FILE, ">finish";
+                wait;
                 """.formatted(waitStatement));
-        try (ProcessGroup group = startWrapper("exec python3 parent.py")) {
+        int sigtimedwaitNumber = System.getProperty("os.arch").equals("aarch64") ? 137 : 128;
+        try (ProcessGroup group = startWrapper("exec perl waiter.pl " + sigtimedwaitNumber)) {
             group.terminate();
 
             awaitOutput("ready\ndrained\n");

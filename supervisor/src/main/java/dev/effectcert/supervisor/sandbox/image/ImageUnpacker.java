@@ -6,6 +6,7 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +41,8 @@ public final class ImageUnpacker {
             throws IOException {
         Path scratchDirectory = Files.createTempDirectory(rootDirectory.resolveSibling(""), "scratch-");
         try {
-            ImageFiles files = new ImageFiles(name, buildDirectory.resolve(name), scratchDirectory, maxBytes);
+            ImageFiles files =
+                    new ImageFiles(name, buildDirectory.resolve(Path.of(name).normalize()), scratchDirectory, maxBytes);
             ImageManifest manifest = ImageManifest.selectImage(files);
             writeLayout(files, manifest, scratchDirectory.resolve("layout"));
             runUmoci(name, scratchDirectory, rootDirectory);
@@ -122,7 +124,15 @@ public final class ImageUnpacker {
                 .redirectErrorStream(true)
                 .redirectOutput(scratchDirectory.resolve("output").toFile())
                 .start();
-        int exitCode = process.onExit().join().exitValue();
+        int exitCode;
+        try {
+            exitCode = process.waitFor();
+        } catch (InterruptedException e) {
+            process.descendants().forEach(ProcessHandle::destroyForcibly);
+            process.destroyForcibly();
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while the image was unpacked");
+        }
         if (exitCode != 0) {
             try (Stream<String> lines = Files.lines(scratchDirectory.resolve("output"), StandardCharsets.ISO_8859_1)) {
                 throw new IOException("cannot unpack the image \"" + name + "\": "
