@@ -173,7 +173,7 @@ class MissingEffectClassifierTest {
 
     @Test
     void shouldAllowTheStepsAfterARefusedOneOnlyIfAllAreReportedAbandoned() {
-        var script = scriptMissingSuccessor();
+        var script = scriptMissingSuccessor(PlannedWorkflow.Purpose.SCENARIO);
         script.addEvent(10, new AttemptRefused(script.step, A, "logical", "first", "first", Refusal.UNAVAILABLE));
 
         script.completeWorkflow(100, script.step, script.step + 1).assertReasons(NO_LOST_EFFECT);
@@ -184,8 +184,18 @@ class MissingEffectClassifierTest {
     }
 
     @Test
+    void shouldFailTheStepsAfterUnacknowledgedAttemptsUnderLoad() {
+        var script = scriptMissingSuccessor(PlannedWorkflow.Purpose.LOAD);
+        script.sendEffect(A, "first", 10, 1100)
+                .delayAck(A, AckOutcome.CONNECTION_CLOSED, 10, 1010)
+                .delayAck(A, AckOutcome.CONNECTION_CLOSED, 1100, 1200)
+                .completeWorkflow(5000, script.step, script.step + 1)
+                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+    }
+
+    @Test
     void shouldAllowTheStepsAfterOneWhoseRetriesWereAllUnacknowledged() {
-        var script = scriptMissingSuccessor();
+        var script = scriptMissingSuccessor(PlannedWorkflow.Purpose.SCENARIO);
         script.completeWorkflow(5000, script.step, script.step + 1);
 
         script.sendEffect(A, "first", 10)
@@ -195,11 +205,10 @@ class MissingEffectClassifierTest {
         script.delayAck(A, AckOutcome.WITHHELD, 1100, 3100).assertReasons(NO_LOST_EFFECT);
     }
 
-    private static StepScript scriptMissingSuccessor() {
+    private static StepScript scriptMissingSuccessor(PlannedWorkflow.Purpose purpose) {
         History history = History.create(Guarantee.EFFECTIVELY_ONCE);
         PlannedWorkflow workflow = history.plan.getWorkflows().stream()
-                .filter(each ->
-                        each.purpose() == PlannedWorkflow.Purpose.LOAD && each.group() == 0 && each.stepCount() > 1)
+                .filter(each -> each.purpose() == purpose && each.group() == 0 && each.stepCount() > 1)
                 .findFirst()
                 .orElseThrow();
         var script = new StepScript(history, workflow.firstStep());

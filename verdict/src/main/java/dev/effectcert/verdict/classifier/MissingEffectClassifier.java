@@ -109,12 +109,16 @@ public final class MissingEffectClassifier {
     }
 
     /** A crash leaves one attempt without an ack, so only a second one shows that the engine retried and gave up. */
-    private static boolean hasReceiverFailed(StepRecords step) {
+    private boolean hasReceiverFailed(StepRecords step) {
+        // Only a staged fault withholds acks. Under load, a timeout and a crash could look the same.
+        boolean isStaged =
+                history.plan().getWorkflowOfStep(step.getStep()).purpose() == PlannedWorkflow.Purpose.SCENARIO;
         long unacknowledgedCount = step.listEvents(AckAnomaly.class).stream()
                 .filter(anomaly -> anomaly.event().outcome() != AckOutcome.LATE)
                 .count();
         return !step.listEvents(AttemptRefused.class).isEmpty()
-                || (step.getAttempts().size() > 1
+                || (isStaged
+                        && step.getAttempts().size() > 1
                         && unacknowledgedCount >= step.getAttempts().size());
     }
 
