@@ -167,9 +167,14 @@ final class ActiveInjection {
         }
     }
 
+    /** A later repeat of a step that nobody holds needs no wait here: the cell runs until the quiet window has passed. */
     private Duration getObservationTime() {
-        boolean hasLiveOwner =
-                !injection.release().awaitsEvent() || context.background().isHoldingGates();
+        boolean hasLiveOwner = context.background().isHoldingGates()
+                || (!injection.release().awaitsEvent()
+                        && ownerGates.stream()
+                                .anyMatch(gate -> gate.sender()
+                                        .equals(context.cell()
+                                                .getSender(gate.sender().host()))));
         return hasLiveOwner ? context.times().getExpiryTime() : context.times().getReactionTime();
     }
 

@@ -269,7 +269,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** A status request can share a statement with a claim, so none is sent while the engine's own messages matter. */
     private void advanceClient() {
         if (!isApplying()) {
-            workflow.advanceSubmission();
+            workflow.advanceSubmission(times.getReactionTime());
         }
         boolean awaitsMessage =
                 findNextPoint().map(point -> point.kind().isMessage()).orElse(isTraced);

@@ -116,6 +116,16 @@ class ActionsTest {
     }
 
     @Test
+    void shouldRepeatDispatchOnlyUntilStepRuns() {
+        FakeCell cell = new FakeCell(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE));
+        cell.advanceClock(600);
+        cell.enterGate(1, 0);
+        cell.advanceClock(2000);
+
+        assertThat(cell.calls).containsExactly("submit 0 to 0", "dispatch 0 to 0", "dispatch 0 to 1");
+    }
+
+    @Test
     void shouldLetEveryHostReadBeforeAnyHostWrites() {
         FakeCell cell = new FakeCell(
                 new Injection(GATE, ActionKind.CRASH_HOST, Release.COMPLETION),

@@ -136,6 +136,17 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldKeepLiveOwnerInItsStepUntilItsLeaseWouldExpire() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE));
+        Response owner = cell.enterGate(0, 0);
+
+        cell.advanceClock(3490);
+        assertThat(owner.state).isEqualTo("held");
+        cell.advanceClock(10);
+        assertThat(owner.state).isEqualTo("sent");
+    }
+
+    @Test
     void shouldApplySecondFaultToSuccessor() {
         FakeCell cell = new FakeCell(
                 new Injection(GATE, ActionKind.PARTITION_HOST, Release.COMPLETION),

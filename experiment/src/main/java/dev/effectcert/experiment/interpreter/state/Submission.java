@@ -28,7 +28,14 @@ final class Submission {
     }
 
     void retryIfFailed() {
-        if (response.isDone() && !response.join() && requestAge.hasReached(RETRY_INTERVAL)) {
+        if (response.isDone() && !response.join()) {
+            repeatAfter(RETRY_INTERVAL);
+        }
+    }
+
+    /** Sends the request to the next host, if the last one is answered and was sent {@code interval} ago. */
+    void repeatAfter(Duration interval) {
+        if (response.isDone() && requestAge.hasReached(interval)) {
             host = (host + 1) % hostCount;
             requestAge.restart();
             response = request.apply(host);

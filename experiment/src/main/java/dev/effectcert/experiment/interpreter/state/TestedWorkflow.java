@@ -49,15 +49,15 @@ public final class TestedWorkflow {
         return declaration;
     }
 
-    /** Sends the start request, or repeats one that failed. Then does the same for a dispatch, if one is awaited. */
-    public void advanceSubmission() {
+    /** Sends the start request, or repeats one that failed. A dispatch can lose, so it is repeated until a step runs. */
+    public void advanceSubmission(Duration dispatchInterval) {
         if (submission == null) {
             submission = new Submission(cell, FIRST_HOST, host -> cell.submitWorkflow(declaration, host));
         }
         submission.retryIfFailed();
-        if (dispatch != null) {
-            dispatch.retryIfFailed();
-        } else if (awaitsDispatch && isAccepted()) {
+        if (dispatch != null && enteredSteps.isEmpty() && stepsWithEffect.isEmpty()) {
+            dispatch.repeatAfter(dispatchInterval);
+        } else if (dispatch == null && awaitsDispatch && isAccepted()) {
             dispatch = new Submission(cell, FIRST_HOST, host -> cell.dispatchWorkflow(declaration, host));
         }
     }
