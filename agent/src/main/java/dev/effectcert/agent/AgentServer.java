@@ -3,6 +3,7 @@ package dev.effectcert.agent;
 import dev.effectcert.agent.api.AgentEndpoints;
 import dev.effectcert.agent.api.AgentEndpoints.AssignRequest;
 import dev.effectcert.agent.api.AgentEndpoints.Caller;
+import dev.effectcert.agent.api.AgentEndpoints.DroppedAgents;
 import dev.effectcert.agent.api.AgentEndpoints.LogSizes;
 import dev.effectcert.agent.api.AgentEndpoints.Seals;
 import dev.effectcert.agent.api.Assignment;
@@ -87,6 +88,9 @@ public final class AgentServer implements AutoCloseable {
         server.addRoute(
                 AgentEndpoints.POLL_PROGRESS,
                 request -> runs.getSession(request.caller()).pollProgress(request.previousPoll()));
+        server.addRoute(
+                AgentEndpoints.DROP_AGENTS,
+                request -> new DroppedAgents(runs.getSession(request.caller()).dropAgents(request.agents())));
         addCommand(
                 AgentEndpoints.PASS_DRAIN_DEADLINE,
                 caller -> runs.getSession(caller).passDrainDeadline());

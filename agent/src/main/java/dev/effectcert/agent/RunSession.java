@@ -165,15 +165,28 @@ final class RunSession implements AutoCloseable {
         for (Phase next : Phase.values()) {
             Phase current = phase;
             if (next.compareTo(target) <= 0 && (current == null || next.compareTo(current) > 0)) {
-                CompletableFuture<?> previousTask = phaseTask;
-                phase = next;
-                phaseTimer = new PhaseTimer(gateway.getRecorder().getTimeNs());
-                phaseTask = tasks.forkTask(() -> {
-                    Waits.awaitResult(previousTask);
-                    phases.runPhase(next);
-                });
+                queuePhase(next);
             }
         }
+    }
+
+    synchronized List<Integer> dropAgents(List<Integer> agents) {
+        if (!agents.stream().allMatch(assignment.run()::isCellAgent)) {
+            throw new HttpStatusException(
+                    422,
+                    "only an agent that holds no host of the main deployment can be dropped, but agents is " + agents);
+        }
+        if (!experiments.listDroppedAgents().containsAll(agents) && !drainDeadlinePassed) {
+            // An abort leaves only a committed seal prepared.
+            gateway.abortSeal();
+            if (!gateway.isSealPrepared()) {
+                agents.forEach(experiments::dropAgent);
+                if (phase == Phase.HEALING || phase == Phase.QUIET) {
+                    queuePhase(Phase.HEALING);
+                }
+            }
+        }
+        return experiments.listDroppedAgents();
     }
 
     synchronized Progress pollProgress(@Nullable ClockMarker previousPoll) {
@@ -215,11 +228,7 @@ final class RunSession implements AutoCloseable {
         if (!drainDeadlinePassed) {
             drainDeadlinePassed = true;
             context.recordEvent(new DrainDeadlinePassed());
-            CompletableFuture<?> previousTask = phaseTask;
-            phaseTask = tasks.forkTask(() -> {
-                Waits.awaitResult(previousTask);
-                tasks.runInParallel(listHosts(), Host::shutDownProcess);
-            });
+            queueTask(() -> tasks.runInParallel(listHosts(), Host::shutDownProcess));
         }
     }
 
@@ -280,6 +289,20 @@ final class RunSession implements AutoCloseable {
                 LOG.warn("Cannot release a resource of {}", assignment, e);
             }
         }
+    }
+
+    private synchronized void queuePhase(Phase next) {
+        phase = next;
+        phaseTimer = new PhaseTimer(gateway.getRecorder().getTimeNs());
+        queueTask(() -> phases.runPhase(next));
+    }
+
+    private synchronized void queueTask(Runnable task) {
+        CompletableFuture<?> previousTask = phaseTask;
+        phaseTask = tasks.forkTask(() -> {
+            Waits.awaitResult(previousTask);
+            task.run();
+        });
     }
 
     private List<Host> listHosts() {

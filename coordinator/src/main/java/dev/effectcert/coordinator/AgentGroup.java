@@ -8,8 +8,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -33,7 +36,7 @@ record AgentGroup(List<AgentHandle> agents, Duration timeout) {
 
     /** Updates {@link AgentHandle#isSilent}. A refusal is a response too. */
     void probeAgents() throws InterruptedException {
-        callAgents(AgentHandle::pollProgress, _ -> {});
+        callAgents(AgentHandle::pollProgress, (_, _) -> {});
     }
 
     AgentGroup selectRange(int fromIndex, int toIndex) {
@@ -42,14 +45,17 @@ record AgentGroup(List<AgentHandle> agents, Duration timeout) {
 
     /** Returns each agent's result, or throws {@link RunAbortedException} if any call fails. */
     <R> List<R> callAll(Function<AgentHandle, R> call) throws InterruptedException {
-        return callAgents(call, problem -> {
-            throw new RunAbortedException(problem);
-        });
+        NavigableMap<Integer, String> problems = new TreeMap<>();
+        List<R> results = callAgents(call, problems::put);
+        if (!problems.isEmpty()) {
+            throw new RunAbortedException(problems.firstEntry().getValue(), List.copyOf(problems.keySet()));
+        }
+        return results;
     }
 
     /** Returns the results of the calls that succeed. */
     <R> List<R> callAvailable(Function<AgentHandle, R> call) throws InterruptedException {
-        return callAgents(call, LOG::warn);
+        return callAgents(call, (_, problem) -> LOG.warn(problem));
     }
 
     void sendToAll(Consumer<AgentHandle> command) throws InterruptedException {
@@ -60,7 +66,7 @@ record AgentGroup(List<AgentHandle> agents, Duration timeout) {
         callAvailable(toCall(command));
     }
 
-    private <R> List<R> callAgents(Function<AgentHandle, R> call, Consumer<String> problemHandler)
+    private <R> List<R> callAgents(Function<AgentHandle, R> call, BiConsumer<Integer, String> problemHandler)
             throws InterruptedException {
         Map<AgentHandle, String> refusals = new ConcurrentHashMap<>();
         List<Future<R>> futures = ParallelCalls.callTargets(agents, timeout, agent -> retryCall(agent, call, refusals));
@@ -76,9 +82,11 @@ record AgentGroup(List<AgentHandle> agents, Duration timeout) {
                 case SUCCESS -> results.add(future.resultNow());
                 case FAILED ->
                     problemHandler.accept(
+                            agent.getIndex(),
                             name + " failed: " + future.exceptionNow().getMessage());
                 case CANCELLED, RUNNING ->
                     problemHandler.accept(
+                            agent.getIndex(),
                             refusal == null
                                     ? name + " did not answer within " + Durations.format(timeout)
                                     : "the witness was unavailable to " + name + " for " + Durations.format(timeout)

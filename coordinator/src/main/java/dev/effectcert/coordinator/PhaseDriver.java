@@ -23,13 +23,15 @@ final class PhaseDriver {
     private static final int PROGRESS_TIMEOUTS_PER_STALL = 10;
 
     private final Plan plan;
-    private final AgentGroup agents;
+    private final CellAgents cellAgents;
     private final ProgressReporter reporter;
+    private AgentGroup agents;
     private volatile boolean isCancelled;
 
-    PhaseDriver(Plan plan, AgentGroup agents, ProgressReporter reporter) {
+    PhaseDriver(Plan plan, CellAgents cellAgents, ProgressReporter reporter) {
         this.plan = plan;
-        this.agents = agents;
+        this.cellAgents = cellAgents;
+        agents = cellAgents.allAgents();
         this.reporter = reporter;
     }
 
@@ -37,8 +39,21 @@ final class PhaseDriver {
         isCancelled = true;
     }
 
-    /** Returns the seals of all streams, or throws {@link RunAbortedException}. */
+    /** Returns the seals of all streams but those of dropped agents, or throws {@link RunAbortedException}. */
     List<StreamSeal> driveToSeal() throws InterruptedException {
+        while (true) {
+            try {
+                agents = cellAgents.selectRemainingAgents();
+                return runPhases();
+            } catch (RunAbortedException e) {
+                if (!cellAgents.dropFailedAgents(e)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private List<StreamSeal> runPhases() throws InterruptedException {
         for (Phase phase : Phase.values()) {
             if (phase != Phase.QUIET) {
                 runPhase(phase);
@@ -122,9 +137,11 @@ final class PhaseDriver {
             throw new RunAbortedException("the run was cancelled");
         }
         List<Progress> progress = agents.callAll(AgentHandle::pollProgress);
-        for (Progress agent : progress) {
+        for (int index = 0; index < progress.size(); index++) {
+            Progress agent = progress.get(index);
             if (agent.failure() != null) {
-                throw new RunAbortedException(agent.failure());
+                throw new RunAbortedException(
+                        agent.failure(), List.of(agents.agents().get(index).getIndex()));
             }
             checkTimeout(agent.witnessUnavailable(), agents.timeout(), "no majority of witness nodes stored a record");
         }

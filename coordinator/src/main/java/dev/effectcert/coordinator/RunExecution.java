@@ -82,7 +82,7 @@ public final class RunExecution implements AutoCloseable {
         reporter = new ProgressReporter(listener, exporter::acceptProgress);
         sealer = new RunSealer(
                 context, run, Sha256.digestBytes(scheduleJson), placement, files, agents, witness, reporter);
-        driver = new PhaseDriver(plan, agents, reporter);
+        driver = new PhaseDriver(plan, new CellAgents(agents, run::isCellAgent, sealer::fenceStreams), reporter);
     }
 
     /** Aborts the run unless it is sealed. Its evidence is still judged, and the verdict is never a pass. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Takes a registered run to its seals: through every phase or, once it is aborted, by force. Confined to the run's thread. */
 record RunSealer(
@@ -33,10 +34,17 @@ record RunSealer(
                 assignAgents();
                 new Checkpoint(null).storeIn(context.registry(), context.epoch(), run.runId());
             }
-            return driver.driveToSeal();
+            return addRecoveredSeals(driver.driveToSeal());
         } catch (RunAbortedException e) {
             return abortRun(e.getFailure());
         }
+    }
+
+    /** Ends the streams of {@code droppedAgents}, which may still be running. Idempotent. */
+    void fenceStreams(List<Integer> droppedAgents) throws InterruptedException {
+        var _ = recoverStreams(run.listStreams().stream()
+                .filter(stream -> droppedAgents.contains(stream.agent()))
+                .toList());
     }
 
     private void assignAgents() throws InterruptedException {
@@ -67,13 +75,23 @@ record RunSealer(
                 .callAvailable(agent -> agent.getClient().forceSeal(harnessFailure))
                 .forEach(seals::addAll);
 
+        return addRecoveredSeals(seals);
+    }
+
+    private List<StreamSeal> addRecoveredSeals(List<StreamSeal> seals) throws InterruptedException {
         List<StreamId> openStreams = new ArrayList<>(run.listStreams());
         openStreams.removeAll(seals.stream().map(StreamSeal::stream).collect(Collectors.toSet()));
+        return Stream.concat(seals.stream(), recoverStreams(openStreams).stream())
+                .toList();
+    }
+
+    private List<StreamSeal> recoverStreams(List<StreamId> streams) throws InterruptedException {
         Duration timeout = context.outageTimeout();
-        ParallelCalls.callTargets(openStreams, timeout, stream -> witness.recoverStream(run.runId(), stream, timeout))
+        return ParallelCalls.callTargets(
+                        streams, timeout, stream -> witness.recoverStream(run.runId(), stream, timeout))
                 .stream()
                 .filter(recovery -> recovery.state() == Future.State.SUCCESS)
-                .forEach(recovery -> seals.add(recovery.resultNow()));
-        return seals;
+                .map(Future::resultNow)
+                .toList();
     }
 }

@@ -12,11 +12,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** An agent whose phases finish on their second poll, and which records the calls that change its state. */
 class FakeAgent implements AgentClient {
     final List<Phase> enteredPhases = new ArrayList<>();
+    final Set<Integer> droppedAgents = new TreeSet<>();
     boolean isQuiet = true;
     boolean isPrepared;
     boolean isSealed;
@@ -74,6 +77,14 @@ class FakeAgent implements AgentClient {
                 quietAccrued,
                 witnessUnavailable,
                 failure);
+    }
+
+    @Override
+    public List<Integer> dropAgents(List<Integer> agents) {
+        if (!isSealed && droppedAgents.addAll(agents) && enteredPhases.remove(Phase.QUIET)) {
+            pollsInPhase = 0;
+        }
+        return List.copyOf(droppedAgents);
     }
 
     @Override

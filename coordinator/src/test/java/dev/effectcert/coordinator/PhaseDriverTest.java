@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,6 +33,8 @@ class PhaseDriverTest {
     private final List<RunProgress> reports = new ArrayList<>();
     private final FakeAgent first = new FakeAgent(0);
     private FakeAgent second = new FakeAgent(1);
+    private final List<Integer> fencedAgents = new ArrayList<>();
+    private boolean isSecondCellAgent;
 
     @BeforeAll
     static void createPlan(@TempDir Path directory) throws IOException {
@@ -104,8 +108,7 @@ class PhaseDriverTest {
         // The engine becomes quiet after one poll, which a restarted deadline would accept.
         ProgressReporter reporter = new ProgressReporter(_ -> {}, (phase, _) -> second.isQuiet |= phase == Phase.QUIET);
 
-        assertThat(new PhaseDriver(plan, FakeAgent.createGroup(Duration.ofMinutes(5), first, second), reporter)
-                        .driveToSeal())
+        assertThat(new PhaseDriver(plan, createAgents(Duration.ofMinutes(5)), reporter).driveToSeal())
                 .hasSize(2);
         assertThat(second.isDrainDeadlinePassed).isEqualTo(!wasQuietInTime);
     }
@@ -178,10 +181,62 @@ class PhaseDriverTest {
         assertThat(first.isSealed).isFalse();
     }
 
+    @Test
+    void shouldSealWithoutCellAgentThatFailsInQuietPhase() throws Exception {
+        isSecondCellAgent = true;
+        second = new FakeAgent(1) {
+            @Override
+            public boolean prepareSeal() {
+                throw new HttpStatusException(404, "the run was lost");
+            }
+        };
+
+        assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
+
+        assertThat(first.droppedAgents).containsExactly(1);
+        assertThat(first.enteredPhases).endsWith(Phase.QUIET);
+        assertThat(fencedAgents).containsExactly(1);
+    }
+
+    @Test
+    void shouldNotCallAgentThatPredecessorDropped() throws Exception {
+        isSecondCellAgent = true;
+        first.droppedAgents.add(1);
+
+        assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
+
+        assertThat(second.enteredPhases).isEmpty();
+    }
+
+    @Test
+    void shouldAbortIfCellAgentFailsAfterTheDecisionToSeal() {
+        isSecondCellAgent = true;
+        second = new FakeAgent(1) {
+            @Override
+            public Optional<List<StreamSeal>> commitSeal() {
+                throw new HttpStatusException(404, "the run was lost");
+            }
+        };
+
+        assertThatThrownBy(() -> createDriver().driveToSeal()).hasMessageContaining("the run was lost");
+    }
+
+    @Test
+    void shouldNotDropCellAgentOnWhichTheEngineExceededLimit() {
+        isSecondCellAgent = true;
+        second.failure = new Progress.Failure(Progress.Failure.Kind.LIMIT_EXCEEDED, "too many threads");
+
+        assertThatThrownBy(() -> createDriver().driveToSeal()).hasMessage("too many threads");
+    }
+
+    private CellAgents createAgents(Duration timeout) {
+        return new CellAgents(
+                FakeAgent.createGroup(timeout, first, second),
+                agent -> isSecondCellAgent && agent == 1,
+                fencedAgents::addAll);
+    }
+
     private PhaseDriver createDriver() {
-        return new PhaseDriver(
-                plan,
-                FakeAgent.createGroup(OUTAGE_TIMEOUT, first, second),
-                new ProgressReporter(reports::add, (_, _) -> {}));
+        return new PhaseDriver(plan, createAgents(OUTAGE_TIMEOUT), new ProgressReporter(reports::add, (_, _) -> {}));
     }
 }

@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 
 /** The sealed evidence of one run. Streams may be read concurrently, and more than once. */
 public interface EvidenceSource {
+    /** Ends the defect of a stream that was fenced and recovered, and that is intact up to its seal. */
+    String UNCLOSED_STREAM_DEFECT = " was not closed by its writer";
+
     RunDescription getRun();
 
     /** Returns the plan that the run executed, which today's planner might not draw. */

@@ -9,6 +9,7 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param runId letters, digits and hyphens
  * @param laneCount the number of independent writers in each gateway; each has one stream on every shard
  * @param replay the only experiment of a run that has one cell and no main deployment
+ * @param cellAgentCount how many of the agents, the last ones, hold only cells; null for none
  */
 public record RunDescription(
         String runId,
@@ -28,7 +30,8 @@ public record RunDescription(
         int agentCount,
         int laneCount,
         int shardCount,
-        @Nullable Experiment replay) {
+        @Nullable Experiment replay,
+        @Nullable Integer cellAgentCount) {
 
     /** Describes a whole run. */
     public RunDescription(
@@ -42,6 +45,47 @@ public record RunDescription(
             int laneCount,
             int shardCount) {
         this(runId, harnessVersion, buildDigest, seed, manifest, profile, agentCount, laneCount, shardCount, null);
+    }
+
+    /** Describes a run in which every agent has hosts of the main deployment, if there is one. */
+    public RunDescription(
+            String runId,
+            String harnessVersion,
+            String buildDigest,
+            long seed,
+            Manifest manifest,
+            Profile profile,
+            int agentCount,
+            int laneCount,
+            int shardCount,
+            @Nullable Experiment replay) {
+        this(
+                runId,
+                harnessVersion,
+                buildDigest,
+                seed,
+                manifest,
+                profile,
+                agentCount,
+                laneCount,
+                shardCount,
+                replay,
+                null);
+    }
+
+    public RunDescription withCellAgents(int count) {
+        return new RunDescription(
+                runId,
+                harnessVersion,
+                buildDigest,
+                seed,
+                manifest,
+                profile,
+                agentCount,
+                laneCount,
+                shardCount,
+                replay,
+                count > 0 ? count : null);
     }
 
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */
@@ -64,7 +108,16 @@ public record RunDescription(
 
     /** Returns the agent that runs host group {@code group}. Agent 0 also runs the engine's services. */
     public int getAgentOfGroup(int group) {
-        return selectAgent(group, agentCount);
+        return selectAgent(group, countHostAgents());
+    }
+
+    /** Counts the agents that share the main deployment. */
+    public int countHostAgents() {
+        return agentCount - Objects.requireNonNullElse(cellAgentCount, 0);
+    }
+
+    public boolean isCellAgent(int agent) {
+        return agent >= countHostAgents();
     }
 
     public static int selectAgent(int group, int agentCount) {

@@ -10,22 +10,27 @@ import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class CellsTest {
-    private static final String PROFILE =
-            "{extends: thorough, races: {widths: {2: 1, 4: 1}}, experiments: {pairsPerFault: 0, samplePercent: 2}}";
+    private static final String PROFILE = "{extends: thorough, experiments: {pairsPerFault: 0, samplePercent: 1}}";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @Test
-    void shouldRunExperimentsInTheSandboxesOfTwoAgents() throws Exception {
+    void shouldRunExperimentsInSandboxesAndRepeatThoseOfLostAgent() throws Exception {
         Path output = Files.createDirectory(directory.resolve("output"));
+        AtomicBoolean isRestarted = new AtomicBoolean();
         try (DaemonLab lab = new DaemonLab(directory);
-                RunExecution execution = lab.takeOverRun(lab.createRegistration(PROFILE), output, _ -> {})) {
+                RunExecution execution = lab.takeOverRun(lab.createRegistration(PROFILE), output, progress -> {
+                    if (progress.stage().equals("quiet") && !isRestarted.getAndSet(true)) {
+                        lab.restartSecondAgent();
+                    }
+                })) {
             Verdict verdict = execution.executeRun().verdict();
 
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
@@ -39,6 +44,6 @@ class CellsTest {
                 .hasSizeLessThanOrEqualTo(6)
                 .map(CellEvidence::getAgent)
                 .contains(0, 1);
-        assertThat(output.resolve("logs/cell-1-host-2.log")).exists();
+        assertThat(output.resolve("logs/cell-0-host-2.log")).exists();
     }
 }

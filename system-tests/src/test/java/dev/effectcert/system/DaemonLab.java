@@ -19,6 +19,7 @@ import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,6 +84,8 @@ final class DaemonLab implements AutoCloseable {
         Manifest manifest = Manifests.load(manifestFile);
         RunDescription run =
                 new RunDescription(runId, "test", "sha256:0", 4, manifest, Profiles.load(profile.toString()), 2, 1, 1);
+        // In a run with experiments, the second agent holds only cells.
+        run = run.withCellAgents(run.hasCells() ? 1 : 0);
         Placement placement =
                 new Placement(StepTokens.generateKey(), List.of(addresses.subList(0, 3)), addresses.subList(3, 5));
         return new RunRegistration(run, placement.encodeJson(), Instant.now());
@@ -121,6 +124,16 @@ final class DaemonLab implements AutoCloseable {
 
     byte[] readPublishedVerdict(RunRegistration registration) {
         return registry.getVerdict(registration.description().runId()).orElseThrow();
+    }
+
+    /** The agent loses its runs. */
+    void restartSecondAgent() {
+        daemons.removeLast().close();
+        try {
+            daemons.add(CommandProcess.startCommand(directory, "agent --name a1 --config lab.yaml"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     Stream<ProcessHandle> streamDescendants() {

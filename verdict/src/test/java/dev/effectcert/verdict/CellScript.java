@@ -57,10 +57,15 @@ final class CellScript {
 
     /** Returns a run that passes once each of its two agents has a cell, and a required experiment has landed. */
     static History createHistory(Guarantee guarantee) {
+        return createHistory(guarantee, 0);
+    }
+
+    static History createHistory(Guarantee guarantee, int cellAgentCount) {
         ObjectNode run = Json.MAPPER.valueToTree(History.create(guarantee).run);
         run.withObject("profile")
                 .putPOJO("experiments", Profiles.load(Profiles.THOROUGH).experiments());
-        return new History(Json.decode(Json.encode(run), RunDescription.class));
+        run.put("agentCount", 2 + cellAgentCount);
+        return new History(Json.decode(Json.encode(run), RunDescription.class).withCellAgents(cellAgentCount));
     }
 
     static Injection createFault(ActionKind action) {

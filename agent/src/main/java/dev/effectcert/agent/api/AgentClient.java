@@ -27,6 +27,14 @@ public interface AgentClient {
      */
     Progress pollProgress(@Nullable ClockMarker previousPoll);
 
+    /**
+     * Records that {@code agents}, which hold only cells, have left the run, and takes over a part of their experiments. That
+     * returns this agent from the quiet phase to the healing phase. It has no effect after the drain deadline or the seal.
+     *
+     * @return every agent that has been dropped
+     */
+    List<Integer> dropAgents(List<Integer> agents);
+
     /** Records that quiet has not come in time, and stops the hosts in the background. Quiet then accrues without them. */
     void passDrainDeadline();
 

@@ -17,6 +17,8 @@ public final class AgentEndpoints {
             new Endpoint<>("/agent/v1/enter-phase", PhaseRequest.class, Empty.class);
     public static final Endpoint<PollRequest, Progress> POLL_PROGRESS =
             new Endpoint<>("/agent/v1/poll-progress", PollRequest.class, Progress.class);
+    public static final Endpoint<DropRequest, DroppedAgents> DROP_AGENTS =
+            new Endpoint<>("/agent/v1/drop-agents", DropRequest.class, DroppedAgents.class);
     public static final Endpoint<Caller, Empty> PASS_DRAIN_DEADLINE =
             new Endpoint<>("/agent/v1/pass-drain-deadline", Caller.class, Empty.class);
     public static final Endpoint<Caller, Boolean> PREPARE_SEAL =
@@ -54,6 +56,10 @@ public final class AgentEndpoints {
     public record PhaseRequest(Caller caller, Phase phase) {}
 
     public record PollRequest(Caller caller, @Nullable ClockMarker previousPoll) {}
+
+    public record DropRequest(Caller caller, List<Integer> agents) {}
+
+    public record DroppedAgents(List<Integer> agents) {}
 
     public record ForceSealRequest(Caller caller, @Nullable String harnessFailure) {}
 

@@ -2,6 +2,7 @@ package dev.effectcert.agent.api;
 
 import dev.effectcert.agent.api.AgentEndpoints.AssignRequest;
 import dev.effectcert.agent.api.AgentEndpoints.Caller;
+import dev.effectcert.agent.api.AgentEndpoints.DropRequest;
 import dev.effectcert.agent.api.AgentEndpoints.ForceSealRequest;
 import dev.effectcert.agent.api.AgentEndpoints.LogRequest;
 import dev.effectcert.agent.api.AgentEndpoints.PhaseRequest;
@@ -51,6 +52,12 @@ public final class HttpAgentClient implements AgentClient {
     public Progress pollProgress(@Nullable ClockMarker previousPoll) {
         return client.callEndpoint(
                 address, AgentEndpoints.POLL_PROGRESS, new PollRequest(caller, previousPoll), POLL_TIMEOUT);
+    }
+
+    @Override
+    public List<Integer> dropAgents(List<Integer> agents) {
+        return callAgent(AgentEndpoints.DROP_AGENTS, new DropRequest(caller, agents))
+                .agents();
     }
 
     @Override

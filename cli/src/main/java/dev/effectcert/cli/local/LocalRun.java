@@ -79,16 +79,17 @@ public final class LocalRun {
         files = new RunFiles.Local(
                 options.getEngine(), manifestFile.toAbsolutePath().resolveSibling(""), outputDirectory);
         run = new RunDescription(
-                runId,
-                Installation.getVersion(),
-                options.computeBuildDigest(plan.getManifest()),
-                options.getSeed(),
-                plan.getManifest(),
-                plan.getProfile(),
-                size.agentCount(),
-                size.laneCount(),
-                size.shardCount(),
-                replay);
+                        runId,
+                        Installation.getVersion(),
+                        options.computeBuildDigest(plan.getManifest()),
+                        options.getSeed(),
+                        plan.getManifest(),
+                        plan.getProfile(),
+                        size.agentCount(),
+                        size.laneCount(),
+                        size.shardCount(),
+                        replay)
+                .withCellAgents(size.agentCount() - Math.max(1, plan.getGroups().size()));
         if (replay == null) {
             Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
         }

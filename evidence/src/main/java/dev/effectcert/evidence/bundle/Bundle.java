@@ -155,9 +155,7 @@ public final class Bundle implements EvidenceSource {
             return Optional.of(
                     "the witness did not supply stream " + stream + " as sealed in " + BundleIndex.INDEX_FILE);
         }
-        return seal.closedByWriter()
-                ? Optional.empty()
-                : Optional.of("stream " + stream + " was not closed by its writer");
+        return seal.closedByWriter() ? Optional.empty() : Optional.of("stream " + stream + UNCLOSED_STREAM_DEFECT);
     }
 
     private static byte[] readVerifiedFile(Path directory, String name, String expectedDigest) throws IOException {

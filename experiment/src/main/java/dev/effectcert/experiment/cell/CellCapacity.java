@@ -62,7 +62,7 @@ public final class CellCapacity {
                     "no cell fits this machine: one needs at least %d MiB of memory, but %d MiB is available"
                             .formatted(MIN_BYTES_PER_CELL >> 20, availableBytes >> 20));
         }
-        reservedBytes = (long) (availableBytes * (1 - MAX_MEMORY_SHARE));
+        reservedBytes = Math.max(reservedBytes, (long) (availableBytes * (1 - MAX_MEMORY_SHARE)));
     }
 
     /** Returns how many cells may be busy until the next call. */

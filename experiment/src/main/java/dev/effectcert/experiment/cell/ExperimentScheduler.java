@@ -12,6 +12,7 @@ import dev.effectcert.plan.experiment.Trace;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -39,14 +40,15 @@ final class ExperimentScheduler {
     private final Set<Experiment> optionalExperiments = ConcurrentHashMap.newKeySet();
     private final AtomicInteger finishedCount = new AtomicInteger();
     private final AtomicInteger retryCount = new AtomicInteger();
-    private final AtomicInteger traceCount = new AtomicInteger();
+    private final Map<Experiment, Trace> traces = new ConcurrentHashMap<>();
+    private final Set<Integer> droppedAgents = ConcurrentHashMap.newKeySet();
 
     ExperimentScheduler(RunDescription run, int agent) {
         this.run = run;
         this.agent = agent;
     }
 
-    /** The first job, from which all others follow. */
+    /** The first job, from which all others follow. Run again, it adds only what has joined the share since. */
     List<Job<ExperimentCell>> planRun(ExperimentCell cell) {
         if (run.replay() != null) {
             return planExperiments(cell, List.of(run.replay()), /* isRequired= */ true);
@@ -56,17 +58,27 @@ final class ExperimentScheduler {
                 .stream()
                 .filter(base -> base.injections().isEmpty() || isOwn(base))
                 .toList();
-        bases.stream()
-                .gather(Gatherers.windowFixed(EXPERIMENTS_PER_RECORD))
-                .forEach(part -> cell.recordEvent(new TracesPlanned(part)));
-        return bases.stream()
-                .map(base -> createTraceJob(base, MAX_TRACE_ATTEMPTS))
-                .toList();
+        cell.recordEvent(new TracesPlanned(bases));
+        List<Job<ExperimentCell>> jobs = new ArrayList<>();
+        for (Experiment base : bases) {
+            Trace trace = traces.get(base);
+            jobs.addAll(trace == null ? List.of(createTraceJob(base, MAX_TRACE_ATTEMPTS)) : planFromTrace(cell, trace));
+        }
+        return jobs;
+    }
+
+    /** Returns false if {@code otherAgent} had been dropped before. */
+    boolean dropAgent(int otherAgent) {
+        return droppedAgents.add(otherAgent);
+    }
+
+    List<Integer> listDroppedAgents() {
+        return droppedAgents.stream().sorted().toList();
     }
 
     ExperimentProgress getProgress(int cellCount) {
         return new ExperimentProgress(
-                traceCount.get(),
+                traces.size(),
                 finishedCount.get(),
                 requiredExperiments.size() + optionalExperiments.size(),
                 retryCount.get(),
@@ -80,7 +92,7 @@ final class ExperimentScheduler {
                 retryCount.incrementAndGet();
                 return List.of(createTraceJob(base, remainingAttempts - 1));
             }
-            traceCount.incrementAndGet();
+            trace.ifPresent(result -> traces.put(base, result));
             return trace.map(result -> planFromTrace(cell, result)).orElse(List.of());
         };
     }
@@ -139,8 +151,17 @@ final class ExperimentScheduler {
                 < getSettings().samplePercent();
     }
 
+    /** The owner is the first remaining agent in the experiment's own random sequence, so a drop moves no other agent's share. */
     private boolean isOwn(Experiment experiment) {
-        return Math.floorMod(experiment.computeId().hashCode(), run.agentCount()) == agent;
+        // An agent with only cells is drawn twice as often, since it does not pause for the main deployment.
+        int cellAgentCount = run.agentCount() - run.countHostAgents();
+        return new SplittableRandom(~HexFormat.fromHexDigitsToLong(experiment.computeId()))
+                        .ints(0, run.agentCount() + cellAgentCount)
+                        .map(draw -> draw < run.agentCount() ? draw : draw - cellAgentCount)
+                        .filter(candidate -> !droppedAgents.contains(candidate))
+                        .findFirst()
+                        .orElseThrow()
+                == agent;
     }
 
     private Profile.Experiments getSettings() {

@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.proxy.LinkProxy;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** This agent's experiments in one run, and their cells, which run until it is closed. Thread-safe. */
 public final class Experiments implements AutoCloseable {
@@ -22,6 +24,8 @@ public final class Experiments implements AutoCloseable {
     private final CellCapacity capacity;
     private final ExperimentScheduler scheduler;
     private final List<SupervisedCell> cells = new CopyOnWriteArrayList<>();
+    private final CellPool<ExperimentCell> pool;
+    private final AtomicBoolean hasShareGrown = new AtomicBoolean();
     private volatile CompletableFuture<?> completion = CompletableFuture.completedFuture(true);
 
     public Experiments(RunContext context, LinkProxy proxy, RunDirectory directory, Sandbox sandbox, int maxCellCount) {
@@ -30,6 +34,7 @@ public final class Experiments implements AutoCloseable {
         this.directory = directory;
         this.sandbox = sandbox;
         capacity = new CellCapacity(maxCellCount, Machine.CURRENT, sandbox::getUsageShare);
+        pool = new CellPool<>(capacity, this::createCell, context.tasks());
         scheduler =
                 new ExperimentScheduler(context.share().run(), context.share().agentIndex());
     }
@@ -37,7 +42,7 @@ public final class Experiments implements AutoCloseable {
     /** Starts the run's experiments, if it has any, in the processor time that the main deployment leaves. */
     public void startExperiments() {
         if (context.share().run().hasCells()) {
-            CellPool<ExperimentCell> pool = new CellPool<>(capacity, this::createCell, context.tasks());
+
             completion = context.tasks().forkTask(() -> pool.runJobs(List.of(scheduler::planRun)));
         }
     }
@@ -46,6 +51,22 @@ public final class Experiments implements AutoCloseable {
     public void finishExperiments() {
         capacity.noteMainDeploymentIdle();
         Waits.awaitResult(completion);
+        if (hasShareGrown.getAndSet(false)) {
+            pool.runJobs(List.of(scheduler::planRun));
+        }
+    }
+
+    /** Takes over a part of the experiments of {@code agent}, which the next {@link #finishExperiments} runs. Idempotent. */
+    public void dropAgent(int agent) {
+        // The judge takes a plan that follows this record for one that covers the larger share.
+        if (scheduler.dropAgent(agent)) {
+            context.recordEvent(new AgentDropped(agent));
+            hasShareGrown.set(true);
+        }
+    }
+
+    public List<Integer> listDroppedAgents() {
+        return scheduler.listDroppedAgents();
     }
 
     public List<Host> listHosts() {

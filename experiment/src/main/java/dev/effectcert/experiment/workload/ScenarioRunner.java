@@ -158,7 +158,7 @@ public final class ScenarioRunner {
 
     private ScenarioResult recordResult(Scenario scenario) {
         // Only the judge sees a sibling branch that ran on another agent.
-        long remoteSiblingNs = context.share().run().agentCount() > 1 ? 0 : Long.MAX_VALUE;
+        long remoteSiblingNs = context.share().run().countHostAgents() > 1 ? 0 : Long.MAX_VALUE;
         ScenarioResult result = records.evaluateScenario(scenario, Long.MAX_VALUE, remoteSiblingNs)
                 .result();
         context.recordEvent(new ScenarioEnded(scenario.id(), result));

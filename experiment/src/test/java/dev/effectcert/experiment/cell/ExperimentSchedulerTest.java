@@ -123,6 +123,21 @@ class ExperimentSchedulerTest {
     }
 
     @Test
+    void shouldRepeatExactlyTheShareOfDroppedAgent() {
+        List<Experiment> attempts = new ArrayList<>();
+        for (int agent : List.of(0, 2)) {
+            ScriptedCell ownCell = new ScriptedCell();
+            ExperimentScheduler scheduler =
+                    new ExperimentScheduler(createRun(3, null).withCellAgents(2), agent);
+            runJobs(ownCell, scheduler, new Random(agent));
+            scheduler.dropAgent(1);
+            attempts.addAll(runJobs(ownCell, scheduler, new Random(agent)));
+        }
+
+        assertThat(attempts).containsExactlyInAnyOrderElementsOf(runJobs(cell, createRun(1, null), 0));
+    }
+
+    @Test
     void shouldRetryFailedTracesAndPlanNothingFromThem() {
         cell.isTraceable = false;
 
@@ -148,8 +163,11 @@ class ExperimentSchedulerTest {
 
     /** Runs the jobs in an order that depends on the agent, and returns the attempted experiments. */
     private static List<Experiment> runJobs(ScriptedCell cell, RunDescription run, int agent) {
-        Random random = new Random(31L * run.agentCount() + agent);
-        List<CellPool.Job<ExperimentCell>> jobs = new ArrayList<>(new ExperimentScheduler(run, agent).planRun(cell));
+        return runJobs(cell, new ExperimentScheduler(run, agent), new Random(31L * run.agentCount() + agent));
+    }
+
+    private static List<Experiment> runJobs(ScriptedCell cell, ExperimentScheduler scheduler, Random random) {
+        List<CellPool.Job<ExperimentCell>> jobs = new ArrayList<>(scheduler.planRun(cell));
         while (!jobs.isEmpty()) {
             jobs.addAll(jobs.remove(random.nextInt(jobs.size())).runJob(cell));
         }

@@ -76,7 +76,8 @@ final class LabConfigValidator {
             if (node instanceof NodeConfig.Coordinator coordinator) {
                 validateAddress(path + "apiAddress", node, coordinator.apiAddress());
             } else if (node instanceof NodeConfig.Agent agent) {
-                checks.require(agent.maxHosts() == null || agent.maxHosts() > 0, path + "maxHosts", "must be positive");
+                checks.require(
+                        agent.maxHosts() == null || agent.maxHosts() >= 0, path + "maxHosts", "must not be negative");
                 checks.require(agent.maxRuns() == null || agent.maxRuns() > 0, path + "maxRuns", "must be positive");
                 checks.require(
                         agent.maxCellsPerRun() == null || agent.maxCellsPerRun() > 0,

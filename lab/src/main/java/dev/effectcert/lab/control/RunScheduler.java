@@ -5,6 +5,7 @@ import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.FairQueue;
+import dev.effectcert.lab.queue.RunPlans;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
 import java.time.Duration;
@@ -65,12 +66,21 @@ final class RunScheduler implements AutoCloseable {
                 && lab.nodes().isWitnessAvailable()) {
             AgentPool pool = lab.nodes().getAgentPool();
             Optional<RunRecord> next = FairQueue.findNext(lab.store().listQueue(), pool);
-            Optional<Allocation> allocation = next.flatMap(run -> pool.allocateRun(run.spec()));
+            Optional<Allocation> allocation = next.flatMap(run -> allocateRun(pool, run.spec()));
             if (allocation.isEmpty()) {
                 return;
             }
             lab.store().updateRun(next.orElseThrow().getId(), run -> run.withAllocation(allocation.get()));
         }
+    }
+
+    private Optional<Allocation> allocateRun(AgentPool pool, RunSpec spec) {
+        return pool.allocateRun(spec)
+                .map(allocation -> RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest()))
+                                .findExperiments()
+                                .isPresent()
+                        ? pool.addCellAgents(allocation)
+                        : allocation);
     }
 
     private void startWorkers() {

@@ -116,15 +116,18 @@ final class RunWorker {
         List<Address> agents =
                 allocation.shares().stream().map(Allocation.Share::address).toList();
         RunDescription run = new RunDescription(
-                spec.runId(),
-                lab.harnessVersion(),
-                build.buildDigest(),
-                spec.submission().seed(),
-                build.manifest(),
-                RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest())),
-                agents.size(),
-                allocation.laneCount(),
-                config.shards().size());
+                        spec.runId(),
+                        lab.harnessVersion(),
+                        build.buildDigest(),
+                        spec.submission().seed(),
+                        build.manifest(),
+                        RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest())),
+                        agents.size(),
+                        allocation.laneCount(),
+                        config.shards().size())
+                .withCellAgents((int) allocation.shares().stream()
+                        .filter(share -> share.hosts() == 0)
+                        .count());
         Placement placement = new Placement(StepTokens.generateKey(), config.listShardAddresses(), agents);
         return new RunRegistration(run, placement.encodeJson(), allocation.startedAt());
     }

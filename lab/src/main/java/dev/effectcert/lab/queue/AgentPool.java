@@ -11,9 +11,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The capacity of the healthy agents. Immutable. */
 public record AgentPool(List<Agent> agents) {
+    private static final int MAX_CELL_AGENTS = 8;
+
     public record Agent(String name, Address address, int coreCount, Capacity total, Capacity used) {
         Capacity getFree() {
             return total.minus(used);
@@ -32,6 +35,19 @@ public record AgentPool(List<Agent> agents) {
                 .mapToObj(agentCount -> allocateOn(candidates.subList(0, agentCount), spec))
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    /** Adds some of the agents whose {@code maxHosts} is 0, the least used first. A run with experiments waits for none of them. */
+    public Allocation addCellAgents(Allocation allocation) {
+        Stream<Allocation.Share> shares = agents.stream()
+                .filter(agent -> agent.total().hosts() == 0 && agent.getFree().runs() > 0)
+                .sorted(Comparator.comparingInt(agent -> agent.used().runs()))
+                .limit(MAX_CELL_AGENTS)
+                .map(agent -> new Allocation.Share(agent.name, agent.address, 0));
+        return new Allocation(
+                allocation.startedAt(),
+                Stream.concat(allocation.shares().stream(), shares).toList(),
+                allocation.laneCount());
     }
 
     public boolean fitsWhenIdle(RunSpec spec) {

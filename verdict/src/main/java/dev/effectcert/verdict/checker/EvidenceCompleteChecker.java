@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
@@ -31,6 +32,9 @@ record EvidenceCompleteChecker(RunHistory history, ControlTally controls) implem
     @Override
     public void checkRun(Consumer<Finding> findings) {
         for (Recorded<HarnessFailed> failure : history.log().listEvents(HarnessFailed.class)) {
+            if (history.isDropped(failure.getAgent())) {
+                continue;
+            }
             findings.accept(Finding.createForRun(
                     Reason.HARNESS_FAILED,
                     "Agent %s recorded: %s"
@@ -40,10 +44,15 @@ record EvidenceCompleteChecker(RunHistory history, ControlTally controls) implem
                     failure.id()));
         }
         for (String defect : history.streams().listDefects()) {
-            findings.accept(Finding.createForRun(Reason.STREAM_DEFECTIVE, "Stream " + Messages.abbreviateText(defect)));
+            if (!isFenceOfDroppedAgent(defect)) {
+                findings.accept(
+                        Finding.createForRun(Reason.STREAM_DEFECTIVE, "Stream " + Messages.abbreviateText(defect)));
+            }
         }
         for (int agent = 0; agent < history.run().agentCount(); agent++) {
-            checkSequences(agent, findings);
+            if (!history.isDropped(agent)) {
+                checkSequences(agent, findings);
+            }
             checkCanaries(agent, findings);
         }
         history.plan().getFaults().forEach(fault -> checkFault(fault, findings));
@@ -55,6 +64,13 @@ record EvidenceCompleteChecker(RunHistory history, ControlTally controls) implem
                         records.getFirst().id()));
             }
         });
+    }
+
+    /** What a dropped agent did store can fail the engine, so every other defect of its streams counts. */
+    private boolean isFenceOfDroppedAgent(String defect) {
+        return defect.endsWith(EvidenceSource.UNCLOSED_STREAM_DEFECT)
+                && history.run().listStreams().stream()
+                        .anyMatch(stream -> defect.startsWith(stream + ":") && history.isDropped(stream.agent()));
     }
 
     private void checkSequences(int agent, Consumer<Finding> findings) {
@@ -102,7 +118,7 @@ record EvidenceCompleteChecker(RunHistory history, ControlTally controls) implem
             }
         }
         int untestedShard = testedShards.nextClearBit(0);
-        if (untestedShard < history.run().shardCount()) {
+        if (untestedShard < history.run().shardCount() && !history.isDropped(agent)) {
             findings.accept(Finding.createForRun(
                     Reason.PLAN_INCOMPLETE,
                     "Agent %s planted no canary through shard %s.".formatted(agent, untestedShard)));

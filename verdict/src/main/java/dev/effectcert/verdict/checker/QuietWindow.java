@@ -45,7 +45,7 @@ record QuietWindow(RunHistory history) {
             Optional<String> problem = seals.isEmpty()
                     ? Optional.of("it was never sealed")
                     : findProblem(seals.getFirst(), deadlines.isEmpty());
-            if (problem.isPresent()) {
+            if (problem.isPresent() && !history.isDropped(agent)) {
                 violations.add(new Finding(
                         Reason.QUIET_NOT_OBSERVED,
                         null,

@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Trace;
@@ -32,10 +33,16 @@ import java.util.stream.Collectors;
 final class CoverageChecker {
     private final RunDescription run;
     private final List<CellEvidence> cells;
+    private final List<Recorded<AgentDropped>> drops;
 
     CoverageChecker(RunDescription run, List<CellEvidence> cells) {
         this.run = run;
         this.cells = cells;
+        drops = listEvents(AgentDropped.class).stream().distinct().toList();
+    }
+
+    boolean isDropped(int agent) {
+        return drops.stream().anyMatch(drop -> drop.event().agent() == agent);
     }
 
     /** Maps each planned experiment to whether a pass needs it. */
@@ -72,12 +79,14 @@ final class CoverageChecker {
     }
 
     private void checkTraces(Optional<Recorded<CellStopped>> stop, Consumer<Finding> findings) {
-        List<Recorded<TracesPlanned>> plans = listEvents(TracesPlanned.class);
+        List<Recorded<TracesPlanned>> plans = listEvents(TracesPlanned.class).stream()
+                .filter(plan -> !isDropped(plan.getAgent()) && followsEveryDrop(plan))
+                .toList();
         List<Recorded<WorkflowTraced>> traces = listEvents(WorkflowTraced.class);
         List<Recorded<TraceFailed>> failures = listEvents(TraceFailed.class);
         Set<Integer> planningAgents = plans.stream().map(Recorded::getAgent).collect(Collectors.toSet());
         for (int agent = 0; agent < run.agentCount(); agent++) {
-            if (!planningAgents.contains(agent)) {
+            if (!planningAgents.contains(agent) && !isDropped(agent)) {
                 findings.accept(describeOmission("Agent %s planned no trace.".formatted(agent), stop));
             }
         }
@@ -102,6 +111,15 @@ final class CoverageChecker {
                 }
             }
         }
+    }
+
+    /** An earlier plan lacks the experiments that its agent took over. */
+    private boolean followsEveryDrop(Recorded<TracesPlanned> plan) {
+        List<AgentDropped> knownDrops = drops.stream()
+                .filter(drop -> drop.getAgent() == plan.getAgent() && drop.id().compareTo(plan.id()) < 0)
+                .map(Recorded::event)
+                .toList();
+        return drops.stream().map(Recorded::event).allMatch(knownDrops::contains);
     }
 
     private static Finding describeMiss(ExperimentResult result, Optional<Recorded<CellStopped>> stop) {

@@ -27,13 +27,16 @@ public final class ExperimentJudge {
             return JudgedCells.NONE;
         }
         List<CellEvidence> cells = CellEvidence.readCells(source);
-        List<JudgedCell> judged = cells.parallelStream().map(JudgedCell::new).toList();
+        CoverageChecker coverage = new CoverageChecker(run, cells);
+        List<JudgedCell> judged = cells.parallelStream()
+                .map(cell -> new JudgedCell(cell, coverage.isDropped(cell.getAgent())))
+                .toList();
         List<JudgedCells.RowFinding> findings = judged.stream()
                 .flatMap(cell -> cell.getFindings().stream())
                 .sorted(Comparator.comparingInt(JudgedCell.RankedFinding::complexity))
                 .map(ranked -> new JudgedCells.RowFinding(ranked.requirement(), ranked.finding()))
                 .collect(Collectors.toCollection(ArrayList::new));
-        CoverageChecker coverage = new CoverageChecker(run, cells);
+
         SortedMap<String, ExperimentResult> results =
                 collectResults(coverage.getPlannedExperiments(), judged, findings);
         coverage.checkCoverage(

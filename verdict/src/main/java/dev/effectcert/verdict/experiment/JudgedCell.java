@@ -6,8 +6,11 @@ import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.checker.CellChecker;
+import dev.effectcert.verdict.result.ResultTable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -31,13 +34,15 @@ final class JudgedCell {
     record RankedFinding(Requirement requirement, Finding finding, int complexity) {}
 
     private final CellEvidence cell;
+    private final boolean isAgentDropped;
     private final NavigableMap<RecordId, ExperimentAttempt> attemptsByStart = new TreeMap<>();
     private final Map<Integer, RecordId> declarationsByWorkflow = new HashMap<>();
     private final List<RankedFinding> findings = new ArrayList<>();
     private final long abandonedStepCount;
 
-    JudgedCell(CellEvidence cell) {
+    JudgedCell(CellEvidence cell, boolean isAgentDropped) {
         this.cell = cell;
+        this.isAgentDropped = isAgentDropped;
         ExperimentAttempt.listAttempts(cell.getRecords(), cell.getPlan().getStallThreshold())
                 .forEach(attempt ->
                         attemptsByStart.put(attempt.records().getFirst().id(), attempt));
@@ -48,15 +53,16 @@ final class JudgedCell {
         }
         CellChecker checker = new CellChecker(cell);
         abandonedStepCount = checker.countAbandonedSteps();
-        checker.runCheckers(this::addFinding);
+        checker.runCheckers(isAgentDropped ? this::addFindingOfDroppedAgent : this::addFinding);
     }
 
     CellEvidence getCell() {
         return cell;
     }
 
+    /** The attempts of a dropped agent had no quiet window, so none of them counts. */
     Collection<ExperimentAttempt> getAttempts() {
-        return attemptsByStart.values();
+        return isAgentDropped ? List.of() : attemptsByStart.values();
     }
 
     List<RankedFinding> getFindings() {
@@ -65,6 +71,35 @@ final class JudgedCell {
 
     long getAbandonedStepCount() {
         return abandonedStepCount;
+    }
+
+    /**
+     * The records end early, so only what they prove by presence fails. Any other repeat without an excuse still denies a pass,
+     * unless its experiment had not ended: a hold is recorded at its release.
+     */
+    private void addFindingOfDroppedAgent(Requirement requirement, Finding finding) {
+        Integer step = finding.step();
+        if (ResultTable.PROVEN_BY_PRESENCE.contains(finding.reason())) {
+            addFinding(requirement, finding);
+        } else if (requirement == Requirement.SINGLE_EFFECT
+                && finding.reason().getStatus() != Status.MET
+                && step != null
+                && findLastStarted(findDeclaration(step))
+                        .filter(attempt -> attempt.status() == ExperimentAttempt.Status.UNFINISHED)
+                        .isEmpty()) {
+            addFinding(
+                    requirement,
+                    new Finding(
+                            Reason.EVIDENCE_INCOMPLETE,
+                            step,
+                            finding.message() + " Its agent was lost, and an excuse may have been lost with it.",
+                            finding.records()));
+        }
+    }
+
+    private RecordId findDeclaration(int step) {
+        return Objects.requireNonNull(declarationsByWorkflow.get(
+                cell.getPlan().getWorkflowOfStep(step).index()));
     }
 
     /**
@@ -77,8 +112,7 @@ final class JudgedCell {
             findings.add(new RankedFinding(requirement, finding.withCell(cell.getCell(), null), 0));
             return;
         }
-        RecordId declaration = Objects.requireNonNull(declarationsByWorkflow.get(
-                cell.getPlan().getWorkflowOfStep(step).index()));
+        RecordId declaration = findDeclaration(step);
         RecordId latest =
                 finding.records().stream().reduce(declaration, BinaryOperator.maxBy(Comparator.naturalOrder()));
         Optional<ExperimentAttempt> declarer = findLastStarted(declaration)

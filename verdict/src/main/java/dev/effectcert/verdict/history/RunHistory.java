@@ -2,6 +2,7 @@ package dev.effectcert.verdict.history;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
@@ -49,6 +50,13 @@ public record RunHistory(
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {
         return IntStream.range(workflow.firstStep(), workflow.firstStep() + workflow.stepCount());
+    }
+
+    /** Returns whether {@code agent} held only cells, and the others took over its experiments. */
+    public boolean isDropped(int agent) {
+        return run.isCellAgent(agent)
+                && log.listEvents(AgentDropped.class, 0).stream()
+                        .anyMatch(drop -> drop.event().agent() == agent);
     }
 
     /** Returns the record that shows the workflow of {@code step} complete. */

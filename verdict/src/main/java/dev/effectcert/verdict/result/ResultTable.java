@@ -34,7 +34,7 @@ public final class ResultTable {
     private static final int MAX_CAUSE_LINES = 40;
 
     /** The reasons that no further record could refute. */
-    private static final Set<Reason> PROVEN_BY_PRESENCE = Set.of(
+    public static final Set<Reason> PROVEN_BY_PRESENCE = Set.of(
             Reason.REPEATED_EFFECT,
             Reason.UNSTABLE_LOGICAL_ID,
             Reason.SHARED_LOGICAL_ID,
