@@ -32,7 +32,12 @@ import java.util.stream.Stream;
  * @param errors the wrong verdicts, and any contradiction within the simulator
  */
 record JudgedHistory(
-        long seed, EngineDesign design, List<JudgedStep> steps, Set<String> faultNames, List<String> errors) {
+        long seed,
+        EngineDesign design,
+        boolean hasOnlyNoise,
+        List<JudgedStep> steps,
+        Set<String> faultNames,
+        List<String> errors) {
 
     static final String UNCONFIRMED_FAULT = "UNCONFIRMED";
 
@@ -74,7 +79,8 @@ record JudgedHistory(
                 .toList();
         steps.forEach(step -> findError(context.design(), step)
                 .ifPresent(error -> errors.add("step %s %s: %s".formatted(step.step(), error, step))));
-        return new JudgedHistory(seed, context.design(), steps, listFaultNames(simulation), errors);
+        return new JudgedHistory(
+                seed, context.design(), simulation.hasOnlyNoise, steps, listFaultNames(simulation), errors);
     }
 
     private static JudgedStep judgeStep(Context context, int step, List<Finding> findings) {

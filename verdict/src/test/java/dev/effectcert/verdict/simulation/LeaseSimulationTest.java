@@ -61,9 +61,10 @@ class LeaseSimulationTest {
 
     /** A judge that blocked every repeat would give no wrong verdict. */
     @Test
-    void shouldPassMostRepeatsAndAbandonmentsOfCorrectEngines() {
+    void shouldPassMostRepeatsAndAbandonmentsOfCorrectEnginesUnderFaults() {
         List<Outcome> outcomes = histories.stream()
                 .filter(history -> history.isCorrectEngine() && (history.hasRepeat() || history.hasMissingEffect()))
+                .filter(history -> !history.hasOnlyNoise())
                 .map(JudgedHistory::getOutcome)
                 .toList();
         assertThat(outcomes).hasSizeGreaterThan(histories.size() / 10);

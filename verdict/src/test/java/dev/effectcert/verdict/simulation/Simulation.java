@@ -26,6 +26,9 @@ final class Simulation {
     final Context context;
     final SimulatedEvidence evidence;
 
+    /** Whether noise is aimed at the executors, in place of planned faults. */
+    final boolean hasOnlyNoise;
+
     private final EventLoop loop = new EventLoop();
     private final StoreServer server;
     private final Gateway gateway;
@@ -38,8 +41,11 @@ final class Simulation {
     private Simulation(long seed) {
         var random = new RandomSource(seed);
         EngineDesign design = EngineDesign.drawDesign(random);
+        // Beside a fault, the oracle cannot tell what the judge made of noise.
+        hasOnlyNoise = random.drawBoolean(0.3);
         var log = new EvidenceLog(loop, random);
-        evidence = new SimulatedEvidence(seed, design.createManifest(), Workload.drawSchedule(random, design), log);
+        evidence = new SimulatedEvidence(
+                seed, design.createManifest(), Workload.drawSchedule(random, design, !hasOnlyNoise), log);
         context = new Context(
                 loop,
                 random,
@@ -55,7 +61,12 @@ final class Simulation {
                 .toList();
         faults = new FaultInjector(context, hosts, server);
         unplannedFaults = new UnplannedFaults(context, hosts, server, gateway);
-        gateway.setAnchorListener(faults);
+        gateway.setAnchorListener(hit -> {
+            if (hasOnlyNoise) {
+                unplannedFaults.disturbExecutor(hit.process().sender.host(), hit.step());
+            }
+            return faults.holdRequest(hit);
+        });
         nextCanaryStep = context.plan().getFirstCanaryStep();
     }
 

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -26,11 +27,14 @@ final class UnplannedFaults {
         SERVICE_EXIT
     }
 
+    private static final Set<Kind> FAULT_KINDS = Set.of(Kind.HOST_EXIT, Kind.SERVICE_EXIT, Kind.CLOSED_CONNECTIONS);
+
     private final Context context;
     private final List<Host> hosts;
     private final StoreServer server;
     private final Gateway gateway;
     private final Set<Kind> appliedKinds = EnumSet.noneOf(Kind.class);
+    private final Set<Integer> disturbedSteps = new HashSet<>();
     private long endNs;
 
     UnplannedFaults(Context context, List<Host> hosts, StoreServer server, Gateway gateway) {
@@ -45,12 +49,36 @@ final class UnplannedFaults {
         RandomSource random = context.random();
         for (int count = random.drawInteger(-2, 2); count > 0; count--) {
             long delayNs = random.drawDelayNs(5, 5000);
-            long durationNs = random.drawBoolean(0.4)
-                    ? random.drawDelayNs(5, 1000)
-                    : random.drawNs(0, 2 * context.plan().getOverrunTime().toNanos());
+            long durationNs = drawDurationNs();
             endNs = Math.max(endNs, context.getTimeNs() + delayNs + durationNs);
-            context.loop().scheduleAction(delayNs, () -> applyFault(random.drawConstant(Kind.class), durationNs));
+            context.loop()
+                    .scheduleAction(
+                            delayNs,
+                            () -> applyFault(
+                                    random.drawConstant(Kind.class),
+                                    random.drawInteger(0, hosts.size() - 1),
+                                    durationNs));
         }
+    }
+
+    /** May start noise while {@code host} runs {@code step}, at most once for each step of the load. */
+    void disturbExecutor(int host, int step) {
+        Kind kind = context.random().drawConstant(Kind.class);
+        if (step >= Workload.HOST_COUNT
+                && !FAULT_KINDS.contains(kind)
+                && context.random().drawBoolean(0.4)
+                && disturbedSteps.add(step)) {
+            long durationNs = drawDurationNs();
+            endNs = Math.max(endNs, context.getTimeNs() + durationNs);
+            applyFault(kind, host, durationNs);
+        }
+    }
+
+    private long drawDurationNs() {
+        RandomSource random = context.random();
+        return random.drawBoolean(0.4)
+                ? random.drawDelayNs(5, 1000)
+                : random.drawNs(0, 2 * context.plan().getOverrunTime().toNanos());
     }
 
     boolean isIdle() {
@@ -61,8 +89,7 @@ final class UnplannedFaults {
         return appliedKinds;
     }
 
-    private void applyFault(Kind kind, long durationNs) {
-        int index = context.random().drawInteger(0, hosts.size() - 1);
+    private void applyFault(Kind kind, int index, long durationNs) {
         Host host = hosts.get(index);
         boolean isAvailable = switch (kind) {
             case HOST_STALL -> host.isReady();
@@ -108,7 +135,7 @@ final class UnplannedFaults {
 
     /** A delay is a fault once it outlasts a declared timeout. Delays add up, so {@link Gateway} and {@link StoreClient} decide that. */
     private void addIncident(Kind kind, int host, long durationNs) {
-        boolean isFault = kind == Kind.HOST_EXIT || kind == Kind.SERVICE_EXIT || kind == Kind.CLOSED_CONNECTIONS;
+        boolean isFault = FAULT_KINDS.contains(kind);
         int target = switch (kind) {
             case SLOW_STORE_FOR_HOST, SLOW_REPLIES_FOR_HOST, HOST_STALL, HOST_EXIT, CLOSED_CONNECTIONS -> host;
             case SLOW_STORE, SLOW_HEARTBEATS, SLOW_WITNESS, AGENT_STALL, LAB_STALLS, SERVICE_EXIT ->

@@ -32,8 +32,8 @@ final class Workload {
         this.design = design;
     }
 
-    static Schedule drawSchedule(RandomSource random, EngineDesign design) {
-        return new Workload(random, design).createSchedule();
+    static Schedule drawSchedule(RandomSource random, EngineDesign design, boolean hasFaults) {
+        return new Workload(random, design).createSchedule(hasFaults);
     }
 
     static int getAgent(int host) {
@@ -45,14 +45,15 @@ final class Workload {
         return hosts.firstHost() + random.drawInteger(0, hosts.hostCount() - 1);
     }
 
-    private Schedule createSchedule() {
+    private Schedule createSchedule(boolean hasFaults) {
         for (int host = 0; host < HOST_COUNT; host++) {
             workflows.add(new PlannedWorkflow(host, Purpose.CONTROL, getAgent(host), host, host, 1, false, false));
         }
         for (int count = random.drawInteger(1, 3); count > 0; count--) {
             addWorkflow();
         }
-        return new Schedule(GROUPS, List.of(), List.of(), scenarios, List.of(), faults, workflows);
+        return new Schedule(
+                GROUPS, List.of(), List.of(), scenarios, List.of(), hasFaults ? faults : List.of(), workflows);
     }
 
     private void addWorkflow() {
