@@ -10,8 +10,8 @@
   <description>Tests that start real processes.</description>
 
   <properties>
-    <!-- These need servers and a browser that only .ci/run installs. -->
-    <excludedGroups>adapters,browser,images</excludedGroups>
+    <!-- Only .ci/run installs what the first three need. The long tests take hours on 2 cores. -->
+    <excludedGroups>adapters,browser,images,long</excludedGroups>
     <skipTests>${skipSystemTests}</skipTests>
   </properties>
 

@@ -16,10 +16,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class HarnessFailureTest {
     private static final String RUN = "run --engine reference --profile quick --seed 3 --output out";
     // The quick profile's load lasts more than 2 s, so effects are in flight after this delay.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class IsolationTest {
     private static final Path ENGINES = CommandProcess.LAUNCHER.resolveSibling("engines");
     private static final Path REFERENCE = ENGINES.resolve("reference/engine.yaml");

@@ -7,10 +7,12 @@ import dev.effectcert.verdict.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class LabAgentFaultTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

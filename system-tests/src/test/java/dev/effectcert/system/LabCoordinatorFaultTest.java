@@ -11,12 +11,14 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Order(2)
+@Tag("long")
 class LabCoordinatorFaultTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

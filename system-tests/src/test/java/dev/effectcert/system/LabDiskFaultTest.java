@@ -9,11 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The agent's and the coordinators' data directories are small file systems, each in the node's own mount namespace. */
+@Tag("long")
 class LabDiskFaultTest {
     private static final String FILL_DISK =
             "fallocate --length $(df --output=avail -B1 $0 | tail -1) $0/filler || cat /dev/zero >$0/filler; test -s $0/filler";

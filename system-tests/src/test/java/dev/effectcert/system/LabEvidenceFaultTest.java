@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The witness's streams are the only copy of a published run's evidence, and every download is assembled from them. */
+@Tag("long")
 class LabEvidenceFaultTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

@@ -11,10 +11,12 @@ import dev.effectcert.verdict.Outcome;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class LabRollbackTest {
     private static final String RECOVER = "lab recover --lab credentials/clients/";
 

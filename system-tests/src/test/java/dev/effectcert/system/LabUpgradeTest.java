@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 /** Starts today's daemons on the disks that {@code scripts/record-lab-fixture} recorded with earlier releases. */
 @Timeout(900)
 @ResourceLock("ports of the lab fixtures")
+@Tag("long")
 class LabUpgradeTest {
     private static final List<Integer> FIXTURE_PORTS = List.of(17400, 17410, 17411, 17412, 17413, 17414);
 

@@ -8,10 +8,12 @@ import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class UnderstatedAckTimeoutTest {
     private static final Path EXAMPLE = Path.of("../engines/python-example");
 
