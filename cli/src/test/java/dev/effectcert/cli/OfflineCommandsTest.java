@@ -198,6 +198,23 @@ class OfflineCommandsTest {
         assertThat(runCommand(2, "verify")).contains("needs a newer effectcert", "has rulesVersion 99");
     }
 
+    @Test
+    void shouldPrintTheWholeRunForFindingThatNoExperimentShows() {
+        assertThat(runCommand(2, "replay", "f1", "--engine=build"))
+                .contains("only the whole run reproduces it", "run --engine build --profile quick --seed 1");
+    }
+
+    @Test
+    void shouldExit64ForUnknownFinding() {
+        assertThat(runCommand(64, "replay", "F999")).isEmpty();
+        assertThat(runCommand(64, "explain", "F999")).isEmpty();
+    }
+
+    @Test
+    void shouldFindNoChangeBetweenRunAndItself() {
+        assertThat(runCommand(0, "compare", directory.toString())).contains("Requirements: 0 changed");
+    }
+
     private void signVerdict(byte[] json) throws IOException {
         RunOutput.writeFiles(directory, json, SigningKey.generate(), new RunCommands("engine.yaml", directory));
     }

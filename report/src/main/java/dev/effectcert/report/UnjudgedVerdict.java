@@ -58,6 +58,7 @@ public final class UnjudgedVerdict {
                 plan.computeScheduleDigest(),
                 evidenceDigest,
                 requirements,
+                null,
                 new Verdict.Counts(run.profile().hosts(), run.profile().workflows(), plan.getStepCount(), 0, 0, 0, 0),
                 new Coverage(
                         new TreeMap<>(),

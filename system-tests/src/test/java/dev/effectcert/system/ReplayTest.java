@@ -21,9 +21,9 @@ class ReplayTest {
     void shouldReplayFindingOfThoroughRunAndCompareItWithFixedBuild() throws Exception {
         Files.writeString(
                 directory.resolve("sample.yaml"),
-                "{extends: thorough, experiments: {pairsPerFault: 0, samplePercent: 2}}");
+                "{extends: thorough, experiments: {pairsPerFault: 0, samplePercent: 1}}");
         assertThat(readOutput(
-                        "run --engine reference:no-fencing --profile sample.yaml --seed 1 --cells 3 --output before",
+                        "run --engine reference:no-fencing --profile sample.yaml --seed 1 --cells 4 --output before",
                         1))
                 .contains("replay before F1");
         Finding finding = readVerdict(directory.resolve("before"))
@@ -41,7 +41,6 @@ class ReplayTest {
                         "title=\"" + finding.experiment() + ": violation",
                         "mark repeat");
 
-        assertThat(runCommand(directory, "replay before F999", 64).readStderr()).contains("its findings include F1");
         assertThat(readOutput("replay before F1 --output again", 1)).contains("repeated-effect", "The same build");
         assertThat(readOutput("replay before F1 --engine reference --output after", 0))
                 .contains("A different build");

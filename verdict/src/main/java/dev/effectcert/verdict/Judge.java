@@ -75,6 +75,7 @@ public final class Judge {
                 scheduleDigest.join(),
                 source.getDigest(),
                 rows,
+                suite.describeExperiments(rows),
                 counts,
                 coverage,
                 suite.getDetectionPower(),

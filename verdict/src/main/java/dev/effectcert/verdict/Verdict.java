@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.UnsupportedVersionException;
@@ -11,6 +12,8 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param summary one sentence that gives the outcome, the guarantee and the cause
  * @param certifying false if the profile is weaker than {@code certification}
  * @param profile the profile's name
+ * @param experiments those that the listed findings name, by id; null if there are none
  * @param detectionPower null if the evidence was not judged, or judged by rules before version 3; so are {@code labStalls} and {@code programs}
  * @param programs the distinct files that were started as hosts and services, sorted
  */
@@ -39,6 +43,7 @@ public record Verdict(
         String scheduleDigest,
         String evidenceDigest,
         List<RequirementResult> requirements,
+        @Nullable Map<String, Experiment> experiments,
         Counts counts,
         Coverage coverage,
         @Nullable DetectionPower detectionPower,
@@ -161,12 +166,18 @@ public record Verdict(
                 scheduleDigest,
                 evidenceDigest,
                 requirements,
+                experiments,
                 counts,
                 coverage,
                 detectionPower,
                 labStalls,
                 programs,
                 new RunTimings(totalMs, quietWindowMs, Math.max(0, totalMs - quietWindowMs)));
+    }
+
+    public Optional<Experiment> findExperiment(Finding finding) {
+        return Optional.ofNullable(
+                experiments == null || finding.experiment() == null ? null : experiments.get(finding.experiment()));
     }
 
     public RequirementResult getResult(Requirement requirement) {

@@ -62,6 +62,8 @@ class ExperimentJudgeTest {
         assertThat(history.judgeRun().getResult(Requirement.SINGLE_EFFECT).findings())
                 .extracting(Finding::id, Finding::reason, Finding::cell, Finding::experiment, Finding::step)
                 .containsExactly(tuple("F1", Reason.REPEATED_EFFECT, 0, SINGLE.computeId(), 0));
+        assertThat(Verdict.decodeJson(history.judgeRun().encodeJson()).experiments())
+                .isEqualTo(Map.of(SINGLE.computeId(), SINGLE));
     }
 
     @Test

@@ -18,11 +18,13 @@ public final class CompareCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        StoredRun before = StoredRun.openDirectory(beforeDirectory);
-        StoredRun after = StoredRun.openDirectory(afterDirectory);
-        System.out.print(TerminalText.escapeControls(RunComparison.compareVerdicts(before.verdict(), after.verdict())
+        StoredRun before = new StoredRun(beforeDirectory);
+        StoredRun after = new StoredRun(afterDirectory);
+        System.out.print(TerminalText.escapeControls(RunComparison.compareVerdicts(
+                        before.getVerdict(), after.getVerdict())
                 + RunComparison.compareExperiments(
-                        before.cells().experiments(), after.cells().experiments())));
-        return Math.max(before.evidence().reportDefects(), after.evidence().reportDefects());
+                        before.getCells().experiments(), after.getCells().experiments())));
+        return Math.max(
+                before.getEvidence().reportDefects(), after.getEvidence().reportDefects());
     }
 }

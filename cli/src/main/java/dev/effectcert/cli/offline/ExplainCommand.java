@@ -46,9 +46,9 @@ public final class ExplainCommand implements Callable<Integer> {
         if (target.matches("-?\\d{1,9}")) {
             return explainStep(Integer.parseInt(target));
         }
-        StoredRun run = StoredRun.openDirectory(outputDirectory);
+        StoredRun run = new StoredRun(outputDirectory);
         return printText(
-                run.evidence(),
+                run.getEvidence(),
                 run.findFinding(target)
                         .map(finding -> explainFinding(run, finding))
                         .orElseGet(() -> explainExperiment(run)));
@@ -72,7 +72,7 @@ public final class ExplainCommand implements Callable<Integer> {
 
     private String explainFinding(StoredRun run, Finding finding) {
         FindingHistory history =
-                FindingHistory.loadHistory(run.evidence(), run.cells().cells(), finding);
+                FindingHistory.loadHistory(run.getEvidence(), run.getCells().cells(), finding);
         String experiment = finding.experiment() == null
                 ? ""
                 : "Experiment %s. %s\n"

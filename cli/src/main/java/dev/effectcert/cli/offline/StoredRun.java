@@ -13,16 +13,33 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The output directory of a published run. Its signature is not checked.
- *
- * @param cells judged by today's rules
- */
-public record StoredRun(Verdict verdict, DefectCollector evidence, JudgedCells cells) {
-    public static StoredRun openDirectory(Path outputDirectory) throws IOException {
-        DefectCollector evidence = new DefectCollector(RunOutput.openEvidence(outputDirectory));
-        return new StoredRun(RunOutput.readVerdict(outputDirectory), evidence, ExperimentJudge.judgeCells(evidence));
+/** The output directory of a published run. Its signature is not checked. Confined to one thread. */
+public final class StoredRun {
+    private final DefectCollector evidence;
+    private final Verdict verdict;
+    private @Nullable JudgedCells cells;
+
+    public StoredRun(Path outputDirectory) throws IOException {
+        evidence = new DefectCollector(RunOutput.openEvidence(outputDirectory));
+        verdict = RunOutput.readVerdict(outputDirectory);
+    }
+
+    public DefectCollector getEvidence() {
+        return evidence;
+    }
+
+    public Verdict getVerdict() {
+        return verdict;
+    }
+
+    /** The first call judges them, by today's rules. */
+    public JudgedCells getCells() {
+        if (cells == null) {
+            cells = ExperimentJudge.judgeCells(evidence);
+        }
+        return cells;
     }
 
     public Optional<Finding> findFinding(String id) {
@@ -33,7 +50,7 @@ public record StoredRun(Verdict verdict, DefectCollector evidence, JudgedCells c
 
     /** Throws {@link InvalidInputException} if {@code id} names no experiment. Look for a finding of that id first. */
     public ExperimentResult getExperiment(String id) {
-        ExperimentResult result = cells.experiments().get(id);
+        ExperimentResult result = getCells().experiments().get(id);
         if (result == null) {
             List<String> examples = streamFindings()
                     .flatMap(finding -> Stream.ofNullable(finding.id()))

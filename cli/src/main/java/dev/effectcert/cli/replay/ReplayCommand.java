@@ -56,13 +56,13 @@ public final class ReplayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        StoredRun stored = StoredRun.openDirectory(runDirectory);
-        stored.evidence().reportDefects();
-        RunDescription run = stored.evidence().getRun();
+        StoredRun stored = new StoredRun(runDirectory);
+        RunDescription run = stored.getEvidence().getRun();
         ReplaySelection selection = stored.findFinding(target)
-                .map(finding -> ReplaySelection.selectForFinding(finding, stored.cells()))
+                .map(finding -> ReplaySelection.selectForFinding(finding, stored))
                 .orElseGet(() ->
                         new ReplaySelection(List.of(stored.getExperiment(target).experiment()), ""));
+        stored.getEvidence().reportDefects();
         printText(selection.explanation());
         String engine = requestedEngine != null ? requestedEngine : LocalRun.readEngine(runDirectory);
         if (selection.experiments().isEmpty()) {

@@ -1,10 +1,9 @@
 package dev.effectcert.cli.replay;
 
+import dev.effectcert.cli.offline.StoredRun;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.experiment.ExperimentResult;
 import dev.effectcert.verdict.experiment.ExperimentShrinker;
-import dev.effectcert.verdict.experiment.JudgedCells;
 import java.util.List;
 
 /**
@@ -14,26 +13,33 @@ import java.util.List;
  * @param explanation whole lines that say why these were chosen
  */
 record ReplaySelection(List<Experiment> experiments, String explanation) {
-    static ReplaySelection selectForFinding(Finding finding, JudgedCells cells) {
+    static ReplaySelection selectForFinding(Finding finding, StoredRun run) {
+        Experiment original = run.getVerdict().findExperiment(finding).orElse(null);
+        // This needs no evidence, whose cells take seconds to judge.
+        if (original != null && ExperimentShrinker.isMinimal(original)) {
+            return new ReplaySelection(List.of(original), "");
+        }
         String name = "%s (%s)".formatted(finding.id(), finding.reason().getCode());
-        Experiment smallest = ExperimentShrinker.findSmallest(finding, cells).orElse(null);
+        Experiment smallest =
+                ExperimentShrinker.findSmallest(finding, run.getCells()).orElse(original);
         if (smallest == null) {
             return new ReplaySelection(
                     List.of(),
                     "No experiment has the reason of %s, so only the whole run reproduces it:\n".formatted(name));
         }
-        ExperimentResult original = cells.findExperiment(finding).orElse(null);
         if (original == null) {
             return new ReplaySelection(
                     List.of(smallest),
                     "%s is not from an experiment, but experiment %s has the same reason.\n"
                             .formatted(name, smallest.computeId()));
         }
-        if (original.experiment().equals(smallest)) {
-            return new ReplaySelection(List.of(smallest), "");
+        if (original.equals(smallest)) {
+            return new ReplaySelection(
+                    List.of(original),
+                    "No fault of experiment %s shows %s alone.\n".formatted(finding.experiment(), name));
         }
         return new ReplaySelection(
-                List.of(smallest, original.experiment()),
+                List.of(smallest, original),
                 "%s is from experiment %s, which shrinks to experiment %s.\n"
                         .formatted(name, finding.experiment(), smallest.computeId()));
     }

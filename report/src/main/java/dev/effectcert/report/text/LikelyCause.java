@@ -32,7 +32,7 @@ public enum LikelyCause {
             "Resend the stored effect with the same ids. If the body must run again, schedule exactly one retry for each failure."),
     RERUN_AFTER_CRASH(
             "Recovery reran a step whose effect had already been sent",
-            "Commit the effect to an outbox before sending it, and have recovery resend it. An engine that reruns the body provides only effectively-once."),
+            "Commit the effect before sending it, to an outbox that survives a crash of the store, and keep it there until its ack. Recovery must resend it, and skip every finished step. An engine that reruns the body provides only effectively-once."),
     UNSAFE_DRAIN(
             "A stopping host gave up a step that it was still running",
             "During a graceful stop, keep renewing the lease, and release or requeue a step only after its body has ended without an effect."),

@@ -68,7 +68,7 @@ final class RepeatDiagnosis {
         if (isResubmitted) {
             return LikelyCause.START_NOT_IDEMPOTENT;
         }
-        if (hasServiceCrashed()) {
+        if (hasServiceCrashed() && (isAfterCompletion || !hasOwnerCrashed)) {
             return LikelyCause.STORE_LOST_DATA;
         }
         if (hasOwnerCrashed && !excusesLosses) {

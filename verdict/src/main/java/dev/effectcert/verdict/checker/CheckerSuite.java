@@ -8,10 +8,12 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
@@ -29,6 +31,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -185,6 +188,17 @@ public final class CheckerSuite {
 
     public Verdict.@Nullable DetectionPower getDetectionPower() {
         return detectionPower;
+    }
+
+    /** Returns the experiments that the findings of {@code rows} and the listed explained repeats name, or null. */
+    public @Nullable Map<String, Experiment> describeExperiments(List<RequirementResult> rows) {
+        Map<String, Experiment> experiments = new TreeMap<>();
+        Stream.concat(
+                        rows.stream().flatMap(row -> row.findings().stream()),
+                        results.getRow(Requirement.SINGLE_EFFECT).getExplainedRepeats().stream())
+                .flatMap(finding -> cells.findExperiment(finding).stream())
+                .forEach(result -> experiments.put(result.id(), result.experiment()));
+        return experiments.isEmpty() ? null : experiments;
     }
 
     public Coverage createCoverage() {

@@ -16,9 +16,16 @@ public final class ExperimentShrinker {
 
     private ExperimentShrinker() {}
 
+    public static boolean isMinimal(Experiment experiment) {
+        return experiment.injections().size() == 1;
+    }
+
     /** The result has the reason of {@code finding} and, if that is from an experiment, only faults of that experiment. */
     public static Optional<Experiment> findSmallest(Finding finding, JudgedCells cells) {
         Optional<Experiment> original = cells.findExperiment(finding).map(ExperimentResult::experiment);
+        if (original.filter(ExperimentShrinker::isMinimal).isPresent()) {
+            return original;
+        }
         Stream<Experiment> others = cells.findings().stream()
                 .map(JudgedCells.RowFinding::finding)
                 .filter(other -> other.reason() == finding.reason())
