@@ -46,7 +46,12 @@ final class LocalOutbox extends SendThenRecord implements HostExtension {
 
     private void relayFile(Path file, Duration delay) {
         Threads.sleep(delay);
-        context.gateway().deliverEffect(JsonFiles.readValue(file, Effect.class));
-        JsonFiles.deleteFile(file);
+        try {
+            context.gateway().deliverEffect(JsonFiles.readValue(file, Effect.class));
+        } finally {
+            // After the last retry the step runs again. A saved delivery would be sent by any later restart, past
+            // redeliveryHorizon.
+            JsonFiles.deleteFile(file);
+        }
     }
 }
