@@ -22,6 +22,7 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
@@ -59,6 +60,9 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     private boolean hasStarted;
     private boolean hasEnded;
+    /** Whether a fault may have made the engine abandon a step, so that it completes without the last effect. */
+    private boolean mayAbandon;
+
     private int lastExecutor = TestedWorkflow.FIRST_HOST;
 
     /** If {@code isTraced}, it keeps its observations, and holds each gate after the last fault past a heartbeat. */
@@ -235,6 +239,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
         int index = injections.size();
         ActionContext context = new ActionContext(cell, times, holds, workflow, background, trigger);
         injections.add(new ActiveInjection(index, experiment.injections().get(index), context));
+        mayAbandon |= experiment.injections().get(index).point().kind() == Point.Kind.ATTEMPT
+                || cell.getManifest().guarantee() == Guarantee.AT_MOST_ONCE;
         entryAges.clear();
         notifyAll();
         return injections.getLast();
@@ -276,8 +282,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         boolean isStatusDue = workflow.hasLastEffect()
                 ? !awaitsMessage
                         || sinceEffect.hasReached(times.getReactionTime().multipliedBy(2))
-                // An at-most-once engine may have abandoned the last step.
-                : sinceEffect.hasReached(times.getHoldTimeout());
+                : (mayAbandon && !awaitsMessage) || sinceEffect.hasReached(times.getHoldTimeout());
         if (isStatusDue) {
             workflow.pollStatus(host -> injections.stream().anyMatch(injection -> injection.affectsHost(host)));
         }

@@ -208,6 +208,16 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldNoticeCompletionWithoutEffectAfterRefusal() {
+        FakeCell cell = new FakeCell(
+                new Injection(Point.atStep(Point.Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE));
+        cell.sendAttempt(0, 0);
+        cell.isCompleted = true;
+
+        assertThat(cell.advanceClock(600)).isTrue();
+    }
+
+    @Test
     void shouldEndIfEngineMakesNoProgress() {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.CRASH_HOST, Release.AT_ONCE));
 
