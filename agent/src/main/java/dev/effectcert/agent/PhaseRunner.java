@@ -101,7 +101,10 @@ final class PhaseRunner {
                     scenarios.startUnusedSpares();
                     return Optional.empty();
                 });
-            case LOAD -> runUnlessAbandoned(phase, load::runLoad);
+            case LOAD -> {
+                experiments.yieldToLoad();
+                runUnlessAbandoned(phase, load::runLoad);
+            }
             case HEALING -> {
                 load.awaitFaultsHealed();
                 faultLog.skipRemainingFaults();

@@ -1,11 +1,12 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.evidence.Phase;
 import dev.effectcert.supervisor.Machine;
 import java.util.function.DoubleSupplier;
 
 /**
  * Decides how many cells one run may have on this agent, and how many may work at once. Neither changes which
- * experiments run. Confined to the thread of its {@link CellPool}, except for {@link #noteMainDeploymentIdle}.
+ * experiments run. Confined to the thread of its {@link CellPool}, except for {@link #setPhase}.
  */
 public final class CellCapacity {
     /** What the lightest engines need for three hosts and a service. */
@@ -28,7 +29,7 @@ public final class CellCapacity {
     private final Machine machine;
     private final DoubleSupplier sandboxUsage;
     private long reservedBytes;
-    private volatile boolean isMainDeploymentIdle;
+    private volatile Phase phase = Phase.RACES;
 
     /** {@code sandboxUsage} gives the largest share of any resource limit that the run's processes use. */
     public CellCapacity(int maxCellCount, Machine machine, DoubleSupplier sandboxUsage) {
@@ -45,9 +46,9 @@ public final class CellCapacity {
         return maxCellCount;
     }
 
-    /** From now on some cells work however busy the machine is, since waiting would help no other phase. */
-    void noteMainDeploymentIdle() {
-        isMainDeploymentIdle = true;
+    /** Sets the phase of the main deployment, whose work has ended in {@link Phase#HEALING}. */
+    void setPhase(Phase phase) {
+        this.phase = phase;
     }
 
     /**
@@ -67,7 +68,13 @@ public final class CellCapacity {
 
     /** Returns how many cells may be busy until the next call. */
     int computeBusyLimit(int busyCount) {
-        int floor = isMainDeploymentIdle ? machine.getCoreCount() : 0;
+        int floor = switch (phase) {
+            case LOAD -> 0;
+            // Waiting would help no other phase.
+            case HEALING -> machine.getCoreCount();
+            // Traces need little processor time, and every experiment waits for them.
+            default -> getMaxStartingCount();
+        };
         return Math.max(
                 floor, machine.measureProcessorLoad() < MAX_PROCESSOR_LOAD ? busyCount + getMaxStartingCount() : 0);
     }

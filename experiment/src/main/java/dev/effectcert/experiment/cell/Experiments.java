@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
@@ -47,9 +48,14 @@ public final class Experiments implements AutoCloseable {
         }
     }
 
+    /** From now on, no experiment starts while the processors are busy. */
+    public void yieldToLoad() {
+        capacity.setPhase(Phase.LOAD);
+    }
+
     /** Blocks until the experiments have ended. The main deployment must have no further work. */
     public void finishExperiments() {
-        capacity.noteMainDeploymentIdle();
+        capacity.setPhase(Phase.HEALING);
         Waits.awaitResult(completion);
         if (hasShareGrown.getAndSet(false)) {
             pool.runJobs(List.of(scheduler::planRun));

@@ -3,6 +3,7 @@ package dev.effectcert.experiment.cell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.evidence.Phase;
 import org.junit.jupiter.api.Test;
 
 class CellCapacityTest {
@@ -46,8 +47,10 @@ class CellCapacityTest {
     void shouldYieldBusyProcessorsToMainDeployment() {
         assertThat(capacity.computeBusyLimit(10)).isEqualTo(14);
         machine.processorLoad = 0.9;
+        assertThat(capacity.computeBusyLimit(10)).isEqualTo(4);
+        capacity.setPhase(Phase.LOAD);
         assertThat(capacity.computeBusyLimit(10)).isZero();
-        capacity.noteMainDeploymentIdle();
+        capacity.setPhase(Phase.HEALING);
         assertThat(capacity.computeBusyLimit(10)).isEqualTo(16);
     }
 }
