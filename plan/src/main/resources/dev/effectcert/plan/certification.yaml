@@ -26,7 +26,7 @@ faults:
   minimumHits: 20
 experiments:
   enabled: true
-  pairsPerFault: 4
+  pairsPerFault: 5
   samplePercent: 100
 windows:
   quietFloor: 300s
