@@ -19,27 +19,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "init", description = "Writes a working manifest and host, from which to start an engine's adapter.")
 final class InitCommand implements Callable<Integer> {
-    private static final String MANIFEST = """
-            name: %s
-            guarantee: effectively-once
-            files: [%s]
-            timings:
-              takeoverTimeout: 2s # the lease, less two renewal intervals
-              recoveryDeadline: 10s
-              ackTimeout: 1s
-              redeliveryHorizon: 6s # above the lease, and above twice ackTimeout
-            host:
-              command: [%s]
-            services:
-              - {name: store, builtIn: %s, claimLink: true}
-            """;
-    private static final String PACKAGE_JSON = """
-            {
-              "private": true,
-              "type": "module",
-              "dependencies": { %s }
-            }
-            """;
 
     enum Language {
         NODE,
@@ -66,9 +45,20 @@ final class InitCommand implements Callable<Integer> {
         String storeFile = usesRedis() ? "redis.lua" : "postgresql.sql";
         files.put(storeFile, readSdkFile("stores/" + storeFile));
         Path absoluteDirectory = directory.toAbsolutePath().normalize();
-        files.put(
-                "engine.yaml",
-                MANIFEST.formatted(
+        files.put("engine.yaml", """
+            name: %s
+            guarantee: effectively-once
+            files: [%s]
+            timings:
+              takeoverTimeout: 2s # the lease, less two renewal intervals
+              recoveryDeadline: 10s
+              ackTimeout: 1s
+              redeliveryHorizon: 6s # above the lease, and above twice ackTimeout
+            host:
+              command: [%s]
+            services:
+              - {name: store, builtIn: %s, claimLink: true}
+            """.formatted(
                         Json.MAPPER.writeValueAsString(Objects.toString(absoluteDirectory.getFileName(), "engine")),
                         String.join(", ", files.keySet()) + ", " + template.packageDirectory(),
                         template.command(),
@@ -100,8 +90,13 @@ final class InitCommand implements Callable<Integer> {
                         "effectcert.js", readSdkFile("node/effectcert.js"),
                         "host.js", readSdkFile("node/template/host.js").replace("redis-store", "store"),
                         "store.js", readSdkFile("node/template/" + store.getName() + "-store.js"),
-                        "package.json",
-                                PACKAGE_JSON.formatted(usesRedis() ? "\"ioredis\": \"6.2.0\"" : "\"pg\": \"8.23.1\"")),
+                        "package.json", """
+            {
+              "private": true,
+              "type": "module",
+              "dependencies": { %s }
+            }
+            """.formatted(usesRedis() ? "\"ioredis\": \"6.2.0\"" : "\"pg\": \"8.23.1\"")),
                 "node_modules",
                 "node, host.js",
                 "npm install");
