@@ -264,7 +264,9 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private boolean holdsGate(Gate gate) {
         // The awaited message may be a heartbeat, which only a running step causes.
         boolean awaitsHeartbeat = findNextPoint()
-                .map(point -> point.kind().isMessage() && point.step() == workflow.getEffectCount())
+                .map(point -> point.kind().isMessage()
+                        ? point.step() == workflow.getEffectCount()
+                        : isTraced && point.kind() == Point.Kind.ATTEMPT)
                 .orElse(isTraced);
         Stopwatch entryAge = entryAges.get(gate.step());
         return (awaitsHeartbeat && entryAge != null && !entryAge.hasReached(times.getHeartbeatTime()))

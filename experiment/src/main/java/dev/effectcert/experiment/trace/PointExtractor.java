@@ -38,11 +38,32 @@ public final class PointExtractor {
     }
 
     private Set<Point> collectPoints(Experiment base, List<Observation> run) {
+        Set<String> incidentalShapes = collectIncidentalShapes(base, run);
         return selectWorkflowEvents(run)
                 .filter(observation ->
                         observation.faultCount() == base.injections().size())
                 .flatMap(observation -> observation.points().stream())
-                .filter(point -> isInTestedRange(base, point))
+                .filter(point -> isInTestedRange(base, point) && !incidentalShapes.contains(point.shape()))
+                .collect(Collectors.toSet());
+    }
+
+    /** A retry that passes no gate is over within a heartbeat, so messages that also preceded the fault fall into it by chance. */
+    private static Set<String> collectIncidentalShapes(Experiment base, List<Observation> run) {
+        if (base.injections().isEmpty() || base.injections().getLast().point().kind() != Point.Kind.ATTEMPT) {
+            return Set.of();
+        }
+        int faultCount = base.injections().size();
+        Point gate = Point.atStep(
+                Point.Kind.GATE, base.injections().getLast().point().step());
+        if (run.stream()
+                .anyMatch(observation -> observation.faultCount() == faultCount
+                        && observation.points().contains(gate))) {
+            return Set.of();
+        }
+        return run.stream()
+                .filter(observation -> observation.faultCount() < faultCount)
+                .flatMap(observation -> Stream.ofNullable(observation.message()))
+                .map(Message::shape)
                 .collect(Collectors.toSet());
     }
 

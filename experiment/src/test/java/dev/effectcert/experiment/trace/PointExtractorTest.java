@@ -97,6 +97,18 @@ class PointExtractorTest {
                 .containsExactly("0 REQUEST rescue ANY", "0 REPLY rescue ANY");
     }
 
+    @Test
+    void shouldIgnoreHeartbeatThatFallsBetweenRefusalAndRetry() {
+        Experiment refusal = BASE.withInjections(List.of(
+                new Injection(Point.atStep(Point.Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE)));
+        Run run = new Run().addExchange(1, "renew", Outcome.ROWS);
+        run.faultCount = 1;
+        run.addExchange(2, "renew", Outcome.ROWS).addExchange(3, "retry", Outcome.NONE);
+
+        assertThat(formatPoints(extractTrace(refusal, run)))
+                .containsExactly("0 REQUEST retry ANY", "0 REPLY retry ANY");
+    }
+
     @ParameterizedTest
     @CsvSource({"claim workflow-1, false", "lock workflow-1, true"})
     void shouldCompareDispatchedClaimWithTracedOne(String dispatchedRequest, boolean expectedToDiffer) {
