@@ -44,6 +44,10 @@ engines:
   - {engine: "reference:at-most-once-lost-effect", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
   - {engine: "reference:assumed-delivered", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
   - {engine: "reference:payload-deduplication", outcome: fail, requirement: delivery-works, reason: lost-effect}
+  - {engine: "reference:rate-limit-dropped", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/rate-limit-dropped.json}
+  - {engine: "reference:close-taken-for-ack", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/close-taken-for-ack.json}
+  - {engine: "reference:exhausted-retries-skipped", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/exhausted-retries-skipped.json}
+  - {engine: "reference:branch-error-ignored", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/branch-error-ignored.json}
   - {engine: "reference:recovery-without-payload", outcome: blocked, requirement: delivery-works, reason: payload-altered}
   - {engine: "reference:no-delivery", outcome: blocked, requirement: delivery-works, reason: nothing-delivered}
   - {engine: "reference:no-probe", outcome: blocked, requirement: race-proven, reason: claim-not-probed}

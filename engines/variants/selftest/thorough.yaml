@@ -1,9 +1,5 @@
 # The outcome of each engine under the thorough profile. The quick profile does not reliably trigger these defects.
 engines:
-  - {engine: "reference:rate-limit-dropped", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
-  - {engine: "reference:close-taken-for-ack", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
-  - {engine: "reference:exhausted-retries-skipped", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
-  - {engine: "reference:branch-error-ignored", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
   - {engine: "reference:refused-resend-rerun", outcome: fail, requirement: single-effect, reason: repeated-effect}
   - {engine: "reference:refused-resend-dropped", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
   - {engine: "reference:uncommitted-retry-id", outcome: fail, requirement: single-effect, reason: repeated-effect}

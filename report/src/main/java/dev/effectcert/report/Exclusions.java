@@ -3,6 +3,7 @@ package dev.effectcert.report;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.report.text.Formats;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Verdict;
 import java.util.ArrayList;
@@ -36,6 +37,14 @@ final class Exclusions {
         if (experiments != null && experiments.dispatchDiffers()) {
             exclusions.add(
                     "Proven races of the production claim: a dispatched claim sent requests that the traced claim did not.");
+        }
+        if (experiments != null && experiments.optionalNotLanded() > 0) {
+            exclusions.add(Formats.formatQuantity(experiments.optionalNotLanded(), "optional experiment")
+                    + " that did not land.");
+        }
+        if (experiments != null && experiments.droppedAgents() > 0) {
+            exclusions.add("Late attempts in the cells of %s, whose experiments ran again elsewhere."
+                    .formatted(Formats.formatQuantity(experiments.droppedAgents(), "lost agent")));
         }
         if (manifest.timings().takeoverTimeout() == null) {
             exclusions.add("An owner that resumes after a takeover: the manifest declares no takeoverTimeout.");

@@ -9,6 +9,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Coverage.ScenarioCounts;
 import dev.effectcert.verdict.Verdict;
 import java.io.ByteArrayOutputStream;
@@ -166,6 +167,22 @@ class RunOutputTest {
                     .doesNotContain(SampleRun.SECRET);
         }
         assertThat(RunVerifier.verifyDirectory(directory, null).problems()).isEmpty();
+    }
+
+    @Test
+    void shouldStateDetectionPowerAndLimitsOfTracesInReportAndCertificate() throws IOException {
+        ObjectNode verdict = Json.MAPPER.valueToTree(SampleRun.writeEvidence(directory, 1, 0));
+        var shares = new Verdict.DetectionPower.Shares(0.875, 0.125, 0);
+        verdict.putPOJO("detectionPower", new Verdict.DetectionPower(shares, shares, shares));
+        verdict.withObject("coverage")
+                .putPOJO("experiments", new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, true, true));
+
+        RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);
+
+        assertThat(directory.resolve("report.html")).content().contains("87.5%", "as under TLS", "a dispatched claim");
+        assertThat(directory.resolve("certificate.json"))
+                .content()
+                .contains("0.875", "as under TLS", "a dispatched claim");
     }
 
     @Test

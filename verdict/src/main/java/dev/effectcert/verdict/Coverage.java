@@ -39,6 +39,7 @@ public record Coverage(
      *
      * @param required those that a pass needs to land or to be inapplicable: the single faults
      * @param optionalLanded the others that landed, such as sampled pairs of faults
+     * @param droppedAgents those that were lost, and whose experiments the others ran again
      * @param discardedAttempts the attempts that did not land, whether or not a later one did
      * @param workflowHidden whether no message of a traced workflow contained its id
      * @param dispatchDiffers whether a dispatched claim sent a request that no traced claim did
@@ -49,6 +50,8 @@ public record Coverage(
             int requiredLanded,
             int requiredInapplicable,
             int optionalLanded,
+            int optionalNotLanded,
+            int droppedAgents,
             int discardedAttempts,
             boolean workflowHidden,
             boolean dispatchDiffers) {}

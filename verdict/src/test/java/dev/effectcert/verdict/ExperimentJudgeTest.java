@@ -47,7 +47,7 @@ class ExperimentJudgeTest {
         assertThat(history.judgeReasons()).isEmpty();
         assertThat(verdict.counts().experiments()).isOne();
         assertThat(verdict.coverage().experiments())
-                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, false, false));
+                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, 0, false, false));
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
     }
 
@@ -237,6 +237,17 @@ class ExperimentJudgeTest {
                         .message())
                 .contains("host 0 exited")
                 .endsWith("No such module");
+    }
+
+    @Test
+    void shouldNotPassIfTheLabDisturbedEveryAttemptAtOptionalExperiment() {
+        startSingle().endExperiment().advanceTime(1000);
+        cell.startExperiment(CellScript.createExperiment(ActionKind.HOLD_STEP))
+                .sendEffect(A, "first")
+                .addAgentEvents(new AgentStalled(STALL_NS))
+                .endExperiment();
+
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_DISTURBED);
     }
 
     private CellScript startSingle() {

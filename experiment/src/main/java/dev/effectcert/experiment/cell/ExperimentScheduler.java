@@ -3,6 +3,7 @@ package dev.effectcert.experiment.cell;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.cell.CellPool.Job;
 import dev.effectcert.plan.Profile;
@@ -115,28 +116,33 @@ final class ExperimentScheduler {
         experiments.stream()
                 .gather(Gatherers.windowFixed(EXPERIMENTS_PER_RECORD))
                 .forEach(part -> cell.recordEvent(new ExperimentsPlanned(part, isRequired)));
-        int attemptCount = isRequired ? MAX_REQUIRED_ATTEMPTS : MAX_OPTIONAL_ATTEMPTS;
         return experiments.stream()
-                .map(experiment -> createExperimentJob(experiment, attemptCount))
+                .map(experiment -> createExperimentJob(experiment, 1))
                 .toList();
     }
 
     /** A retry joins the end of the queue, so one period of noise does not use up all attempts. */
-    private Job<ExperimentCell> createExperimentJob(Experiment experiment, int remainingAttempts) {
+    private Job<ExperimentCell> createExperimentJob(Experiment experiment, int attemptNumber) {
         return cell -> {
-            // A pair whose second point does not occur after its first fault would miss it again.
-            boolean needsRetry = cell.runExperiment(experiment)
-                    .map(attempt -> attempt.needsRetry()
-                            && (requiredExperiments.contains(experiment)
-                                    || attempt.status() != Status.POINT_NOT_REACHED))
-                    .orElse(true);
-            if (needsRetry && remainingAttempts > 1) {
+            if (attemptNumber
+                    < cell.runExperiment(experiment).map(this::getAttemptLimit).orElse(MAX_REQUIRED_ATTEMPTS)) {
                 retryCount.incrementAndGet();
-                return List.of(createExperimentJob(experiment, remainingAttempts - 1));
+                return List.of(createExperimentJob(experiment, attemptNumber + 1));
             }
             finishedCount.incrementAndGet();
             return List.of();
         };
+    }
+
+    private int getAttemptLimit(ExperimentAttempt attempt) {
+        if (!attempt.needsRetry()) {
+            return 1;
+        }
+        if (attempt.status() == Status.LAB_NOISE || requiredExperiments.contains(attempt.experiment())) {
+            return MAX_REQUIRED_ATTEMPTS;
+        }
+        // A pair whose second point does not occur after its first fault would miss it again.
+        return attempt.status() == Status.POINT_NOT_REACHED ? 1 : MAX_OPTIONAL_ATTEMPTS;
     }
 
     private List<Experiment> selectOwn(Trace trace, List<Experiment> experiments) {

@@ -108,7 +108,8 @@ class ExperimentSchedulerTest {
         "LANDED, 1, 1",
         "INAPPLICABLE, 1, 1",
         "POINT_NOT_REACHED, 6, 1",
-        "LAB_NOISE, 6, 2",
+        "LAB_NOISE, 6, 6",
+        "ENGINE_NOISE, 6, 2",
         "ACTION_NOT_APPLIED, 6, 2"
     })
     void shouldRetryByStatus(Status status, int requiredAttemptCount, int optionalAttemptCount) {

@@ -72,7 +72,8 @@ final class CoverageChecker {
             findings.accept(describeOmission("No experiment was planned.", stop));
         }
         for (ExperimentResult result : results) {
-            if (result.isRequired() && !result.isCovered()) {
+            // The engine need not reach the points of an optional experiment, but the lab must not prevent it.
+            if (result.isRequired() ? !result.isCovered() : result.isAlwaysDisturbed()) {
                 findings.accept(describeMiss(result, stop).withExperiment(result.id()));
             }
         }
@@ -170,6 +171,8 @@ final class CoverageChecker {
                 counter.applyAsInt(result -> result.isRequired() && result.hasLanded()),
                 counter.applyAsInt(result -> result.isRequired() && result.isCovered() && !result.hasLanded()),
                 counter.applyAsInt(result -> !result.isRequired() && result.hasLanded()),
+                counter.applyAsInt(result -> !result.isRequired() && !result.isCovered()),
+                (int) drops.stream().map(Recorded::event).distinct().count(),
                 (int) results.stream()
                         .flatMap(result -> result.attempts().stream())
                         .filter(entry -> entry.attempt().needsRetry())

@@ -33,7 +33,10 @@ public final class ExperimentJudge {
                 .toList();
         List<JudgedCells.RowFinding> findings = judged.stream()
                 .flatMap(cell -> cell.getFindings().stream())
-                .sorted(Comparator.comparingInt(JudgedCell.RankedFinding::complexity))
+                .sorted(Comparator.comparingInt(JudgedCell.RankedFinding::complexity)
+                        .thenComparingInt(ranked -> ranked.experiment()
+                                .map(ExperimentShrinker::measureSetup)
+                                .orElse(0)))
                 .map(ranked -> new JudgedCells.RowFinding(ranked.requirement(), ranked.finding()))
                 .collect(Collectors.toCollection(ArrayList::new));
 

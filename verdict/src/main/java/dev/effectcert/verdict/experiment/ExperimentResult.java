@@ -51,10 +51,13 @@ public record ExperimentResult(
         return findings.stream().anyMatch(finding -> finding.reason() == reason);
     }
 
-    /** A run without a fault, as for a trace, is not counted. */
     public boolean hasLanded() {
-        return !experiment.injections().isEmpty()
-                && attempts.stream().anyMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED);
+        return attempts.stream().anyMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED);
+    }
+
+    boolean isAlwaysDisturbed() {
+        return !attempts.isEmpty()
+                && attempts.stream().allMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LAB_NOISE);
     }
 
     /** Returns whether an attempt landed, or showed that the action has nothing to act on. */

@@ -11,10 +11,14 @@ import java.util.stream.Stream;
 public final class ExperimentShrinker {
     private static final Comparator<Experiment> SIZE_ORDER = Comparator.<Experiment>comparingInt(
                     experiment -> experiment.injections().size())
-            .thenComparing(experiment -> experiment.precondition() != Precondition.NONE)
-            .thenComparingInt(experiment -> experiment.workflow().stepCount());
+            .thenComparingInt(ExperimentShrinker::measureSetup);
 
     private ExperimentShrinker() {}
+
+    /** Orders experiments by their workflow's length, and then by whether they have a precondition. */
+    static int measureSetup(Experiment experiment) {
+        return 2 * experiment.workflow().stepCount() + (experiment.precondition() == Precondition.NONE ? 0 : 1);
+    }
 
     public static boolean isMinimal(Experiment experiment) {
         return experiment.injections().size() == 1;

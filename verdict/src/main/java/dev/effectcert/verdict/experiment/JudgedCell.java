@@ -5,6 +5,7 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
@@ -31,7 +32,7 @@ final class JudgedCell {
      *
      * @param complexity the number of faults that may have contributed to it; highest if no experiment declared its workflow
      */
-    record RankedFinding(Requirement requirement, Finding finding, int complexity) {}
+    record RankedFinding(Requirement requirement, Finding finding, int complexity, Optional<Experiment> experiment) {}
 
     private final CellEvidence cell;
     private final boolean isAgentDropped;
@@ -109,7 +110,7 @@ final class JudgedCell {
     private void addFinding(Requirement requirement, Finding finding) {
         Integer step = finding.step();
         if (step == null) {
-            findings.add(new RankedFinding(requirement, finding.withCell(cell.getCell(), null), 0));
+            findings.add(new RankedFinding(requirement, finding.withCell(cell.getCell(), null), 0, Optional.empty()));
             return;
         }
         RecordId declaration = findDeclaration(step);
@@ -126,7 +127,8 @@ final class JudgedCell {
         findings.add(new RankedFinding(
                 requirement,
                 finding.withCell(cell.getCell(), experiment),
-                declarer.isEmpty() ? Integer.MAX_VALUE : faultCount));
+                declarer.isEmpty() ? Integer.MAX_VALUE : faultCount,
+                declarer.map(ExperimentAttempt::experiment)));
     }
 
     private Optional<ExperimentAttempt> findLastStarted(RecordId record) {
