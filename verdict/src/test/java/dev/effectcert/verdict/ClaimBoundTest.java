@@ -84,6 +84,17 @@ class ClaimBoundTest {
         nameWorkflow(script, A, -3100, 0).assertRepeat(UNDETERMINED_REPEAT);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "-3000, -3100, EXPLAINED_REPEAT",
+        "-1500, -3100, UNDETERMINED_REPEAT",
+        "-3000, -300, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainALaterStepOfAWorkflowWhoseLeaseAnOutageHadJustEnded(long crashMs, long namedMs, Reason expected) {
+        nameWorkflow(scriptRepeat(70).crashServices(crashMs, -200).sendNeighbor(-1, A, 0), A, namedMs, 0)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldIgnoreTheBoundUnlessTheControlsShowIds() {
         nameWorkflow(scriptNoisyRerun(), B, 2900, 0).assertRepeat(REPEAT_DURING_LAB_NOISE);

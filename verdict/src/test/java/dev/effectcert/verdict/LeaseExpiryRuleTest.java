@@ -126,6 +126,7 @@ class LeaseExpiryRuleTest {
         var script = scriptRepeat(1960);
         script.history.removeEvents(ServiceLatencyMonitored.class, _ -> true);
         script.assertRepeat(UNDETERMINED_REPEAT);
+        script.completeWorkflow(100).assertRepeat(UNJUSTIFIED_REPEAT);
     }
 
     @Test

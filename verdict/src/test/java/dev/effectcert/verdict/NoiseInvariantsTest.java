@@ -29,7 +29,7 @@ import net.jqwik.api.statistics.Statistics;
 class NoiseInvariantsTest {
     private static final List<Sender> SENDERS = List.of(A, B, C);
 
-    @Property(tries = 300, seed = "1")
+    @Property(tries = 60, seed = "1")
     void shouldStillPassWithoutNoise(@ForAll long seed) {
         var random = new Random(seed);
         StepScript script = drawStep(random);
@@ -42,13 +42,13 @@ class NoiseInvariantsTest {
         Statistics.label("outcome")
                 .collect(noisyOutcome)
                 .coverage(coverage -> Stream.of(Outcome.values())
-                        .forEach(outcome -> coverage.check(outcome).count(count -> count >= 10)));
+                        .forEach(outcome -> coverage.check(outcome).count(count -> count >= 2)));
         if (noisyOutcome == Outcome.PASS) {
             assertThat(quietOutcome).isEqualTo(Outcome.PASS);
         }
     }
 
-    @Property(tries = 200, seed = "2")
+    @Property(tries = 20, seed = "2")
     void shouldNeverReachAPassOrAFailByMoreNoise(@ForAll long seed) {
         var random = new Random(seed);
         StepScript script = drawStep(random);

@@ -4,8 +4,10 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The records of both agents, each of which has a clock with its own offset and drift. */
@@ -44,6 +46,17 @@ final class EvidenceLog {
         loop.scheduleAction(
                 random.drawDelayNs(0.1, 10),
                 () -> recordEvent(agent, new ClockMarker(1, sentNs, agentNs, loop.getTimeNs())));
+    }
+
+    /** Leaves a record that is never judged in place of each, so that the sequences stay gapless. */
+    void deleteEvents(Predicate<Event> condition) {
+        Event filler = new LatencySample(0, 0, 0, 0);
+        entries.replaceAll(entry -> condition.test(entry.event())
+                ? new Entry<>(
+                        entry.timeNs(),
+                        new EvidenceRecord(entry.record().id(), entry.record().timeNs(), filler),
+                        filler)
+                : entry);
     }
 
     private long readClockNs(int agent) {

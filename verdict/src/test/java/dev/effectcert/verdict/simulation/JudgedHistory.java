@@ -63,7 +63,10 @@ record JudgedHistory(
     }
 
     static JudgedHistory judgeSeed(long seed) {
-        Simulation simulation = Simulation.runSimulation(seed);
+        return judgeSimulation(Simulation.runSimulation(seed));
+    }
+
+    static JudgedHistory judgeSimulation(Simulation simulation) {
         Context context = simulation.context;
         List<Finding> findings = new ArrayList<>();
         List<String> errors = new ArrayList<>();
@@ -80,7 +83,12 @@ record JudgedHistory(
         steps.forEach(step -> findError(context.design(), step)
                 .ifPresent(error -> errors.add("step %s %s: %s".formatted(step.step(), error, step))));
         return new JudgedHistory(
-                seed, context.design(), simulation.hasOnlyNoise, steps, listFaultNames(simulation), errors);
+                simulation.evidence.getRun().seed(),
+                context.design(),
+                simulation.hasOnlyNoise,
+                steps,
+                listFaultNames(simulation),
+                errors);
     }
 
     private static JudgedStep judgeStep(Context context, int step, List<Finding> findings) {

@@ -80,8 +80,8 @@ class LeaseSimulationTest {
                 .map(JudgedHistory::getOutcome)
                 .toList();
 
-        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThan(outcomes.size() * 42 / 100);
-        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThan(outcomes.size() * 30 / 100);
+        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThan(outcomes.size() * 43 / 100);
+        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThan(outcomes.size() * 19 / 100);
     }
 
     @Test
@@ -107,6 +107,26 @@ class LeaseSimulationTest {
                 .flatMap(history -> history.faultNames().stream())
                 .collect(Collectors.toSet());
         assertThat(applied).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void shouldReachNoPassAndNoFailThroughNoise() {
+        List<JudgedHistory> decided = histories.stream()
+                .filter(history -> history.design().isEffectivelyOnce()
+                        && history.hasRepeat()
+                        && history.getOutcome() != Outcome.BLOCKED)
+                .limit(histories.size() / 10)
+                .toList();
+
+        assertThat(decided).isNotEmpty().allSatisfy(history -> {
+            for (double share : new double[] {0.5, 1}) {
+                Simulation simulation = Simulation.runSimulation(history.seed());
+                simulation.deleteNoise(share);
+                assertThat(JudgedHistory.judgeSimulation(simulation).getOutcome())
+                        .as("seed %s without a share of %s of its noise", history.seed(), share)
+                        .isEqualTo(history.getOutcome());
+            }
+        });
     }
 
     @Test

@@ -6,8 +6,12 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
@@ -74,6 +78,20 @@ final class Simulation {
         var simulation = new Simulation(seed);
         simulation.runPhases();
         return simulation;
+    }
+
+    /** Deletes each noise record with a probability of {@code share}. */
+    void deleteNoise(double share) {
+        context.log()
+                .deleteEvents(event -> context.random().drawBoolean(share)
+                        && switch (event) {
+                            case AgentStalled _, HostStalled _, StatusDelayed _ -> true;
+                            case ServiceDelayed delay ->
+                                !StoreClient.LONG_POLL_SHAPES.contains(delay.request())
+                                        && delay.longestWaitNs()
+                                                < context.design().takeoverTimeoutNs();
+                            default -> false;
+                        });
     }
 
     Set<UnplannedFaults.Kind> getUnplannedFaultKinds() {

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 final class StoreClient {
     static final String WATCH_SHAPE = "watch";
     private static final String LONG_POLL_SHAPE = "long poll";
+    static final Set<String> LONG_POLL_SHAPES = Set.of(WATCH_SHAPE, LONG_POLL_SHAPE);
 
     private final Context context;
     private final HostProcess process;

@@ -28,6 +28,9 @@ final class LeaseDoubtRule implements LossRule {
                 .map(poll -> poll.withPeriod(
                         poll.period().intersectRange(new TimeRange(handover.claimNs(), owner.startNs()))))
                 .filter(poll -> poll.period().getLengthNs() >= takeoverNs / 2);
+        List<Disturbance> measuredCauses = causes.stream()
+                .filter(cause -> cause.kind() != Kind.UNMEASURED_SERVICE)
+                .toList();
         // Each share is half of what an expiry needs, since the rest can pass in delays that are too short to record.
         return Stream.concat(
                 findExpiry(
@@ -36,7 +39,7 @@ final class LeaseDoubtRule implements LossRule {
                         handover.claimNs() + takeoverNs,
                         takeoverNs / 4)
                         .stream(),
-                findExpiry(handover, causes, findOwnClaimNs(handover), takeoverNs / 2).stream());
+                findExpiry(handover, measuredCauses, findOwnClaimNs(handover), takeoverNs / 2).stream());
     }
 
     /** An aged lease excuses no step that a displaced owner went on to: it needs a claim while the owner was running. */

@@ -51,6 +51,9 @@ record Ownership(
             Kind.CLAIM_HOLD,
             Kind.SLOW_STORE);
 
+    private static final Set<Kind> KINDS_THAT_HOLD_NO_BODY =
+            Set.of(Kind.SERVICE_OUTAGE, Kind.SERVICES_DOWN, Kind.UNMEASURED_SERVICE);
+
     /** Returns whether the executor is only inferred, because another process can have sent its delivery from an outbox. */
     boolean isInferred() {
         return start.event() instanceof Attempt attempt
@@ -99,10 +102,10 @@ record Ownership(
         return Math.min(completionNs, Math.max(dependentNs, findHealthyPeriodEndNs(timeouts.getSettlementNs())));
     }
 
-    /** Returns for how long nothing held the executor between {@code fromNs} and its first record. An outage holds no body. */
+    /** Returns for how long nothing held the executor between {@code fromNs} and its first record. */
     long measureIdleNs(long fromNs) {
-        Stream<Disturbance> causes = disturbances.stream()
-                .filter(cause -> cause.kind() != Kind.SERVICE_OUTAGE && cause.kind() != Kind.SERVICES_DOWN);
+        Stream<Disturbance> causes =
+                disturbances.stream().filter(cause -> !KINDS_THAT_HOLD_NO_BODY.contains(cause.kind()));
         return listHealthyPeriods(fromNs, startNs, causes).stream()
                 .mapToLong(TimeRange::getLengthNs)
                 .sum();

@@ -1,9 +1,10 @@
 package dev.effectcert.verdict.classifier.ownership;
 
+import dev.effectcert.verdict.history.Disturbance.Kind;
 import java.util.stream.Stream;
 
 /**
- * A hold of all of {@code takeoverTimeout} ended the lease under which the executor ran an earlier step of the workflow.
+ * A hold or an outage of all of {@code takeoverTimeout} ended the lease under which the executor ran an earlier step of the workflow.
  * Its writes succeed until another host notices that, so it can lose a later step instead.
  */
 final class WorkflowLeaseRule implements LossRule {
@@ -13,11 +14,10 @@ final class WorkflowLeaseRule implements LossRule {
             return Stream.empty();
         }
         long takeoverNs = handover.timeouts().takeoverNs();
-        return handover.owner()
-                .streamHolds()
+        return Stream.concat(handover.owner().streamHolds(), handover.owner().streamDisturbances(Kind.SERVICE_OUTAGE))
                 .filter(hold -> hold.period().getLengthNs() >= takeoverNs
-                        && handover.owner().workflowLeaseNs() < hold.period().maxNs())
-                .filter(hold -> hold.period().maxNs() <= handover.claimNs()
+                        && handover.owner().workflowLeaseNs() < hold.period().minNs() + takeoverNs)
+                .filter(hold -> hold.period().minNs() + takeoverNs <= handover.claimNs()
                         && handover.deadlineNs() <= hold.period().maxNs() + takeoverNs)
                 .map(hold -> handover.createLoss(LeaseExpiryRule.AGED_TYPE, handover.claimNs(), hold));
     }
