@@ -8,5 +8,6 @@ public interface CallListener {
         STATUS
     }
 
-    void onCallAnswered(Call call, long latencyNs);
+    /** The request concerned a workflow of {@code stepCount} steps. */
+    void onCallAnswered(Call call, int stepCount, long latencyNs);
 }

@@ -20,7 +20,7 @@ final class WorkflowClient {
     private final ProgressMonitor progress;
     private final StatusTimer statusTimer;
 
-    private volatile CallListener callListener = (_, _) -> {};
+    private volatile CallListener callListener = (_, _, _) -> {};
 
     WorkflowClient(RunContext context, Deployment deployment, WorkflowFactory factory, ProgressMonitor progress) {
         this.context = context;
@@ -49,7 +49,7 @@ final class WorkflowClient {
         long startNs = System.nanoTime();
         try {
             host.get().getClient().startWorkflow(factory.createWorkflow(state.workflow.index()));
-            noteResponse(host.get(), CallListener.Call.START, startNs);
+            noteResponse(host.get(), CallListener.Call.START, state, startNs);
             state.started = true;
             return true;
         } catch (HostCallException e) {
@@ -88,7 +88,7 @@ final class WorkflowClient {
         } catch (HostCallException e) {
             return noteFailure(state, host.get(), e);
         }
-        noteResponse(host.get(), CallListener.Call.STATUS, startNs);
+        noteResponse(host.get(), CallListener.Call.STATUS, state, startNs);
         if (!status.completed()) {
             state.lastResponse = "the workflow status has completed=false";
         } else if (state.completed.compareAndSet(false, true)) {
@@ -107,10 +107,10 @@ final class WorkflowClient {
         return deployment.findAvailableHost(failedHost < 0 ? preferredHost : failedHost + 1);
     }
 
-    private void noteResponse(Host host, CallListener.Call call, long startNs) {
+    private void noteResponse(Host host, CallListener.Call call, WorkflowState state, long startNs) {
         if (host.isAvailable()) {
             host.getMonitor().noteTraffic(host.getSender());
-            callListener.onCallAnswered(call, System.nanoTime() - startNs);
+            callListener.onCallAnswered(call, state.workflow.stepCount(), System.nanoTime() - startNs);
         }
     }
 

@@ -3,7 +3,7 @@ package dev.effectcert.experiment.workload;
 import dev.effectcert.experiment.workflow.CallListener;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  *
  * <p>The feedback is the latency of the harness's start and status requests. Each crosses the agent, a host, its
  * connection pool and the store, as a lease renewal does, whatever the protocol. Only the excess over the fastest request
- * of a kind counts, because less load would not shorten the rest. Thread-safe.
+ * of a kind and size counts, because less load would not shorten the rest. Thread-safe.
  */
 final class LoadPacer implements CallListener {
     private static final int MIN_LIMIT = 8;
@@ -29,7 +29,7 @@ final class LoadPacer implements CallListener {
     private final long delayThresholdNs;
     private final int minLimit;
     private final int maxLimit;
-    private final Map<Call, Long> minLatenciesNs = new EnumMap<>(Call.class);
+    private final Map<CallClass, Long> minLatenciesNs = new HashMap<>();
 
     private double limit;
     private double increaseFactor = INITIAL_INCREASE_FACTOR;
@@ -38,6 +38,8 @@ final class LoadPacer implements CallListener {
     private int callCount;
     private int delayedCallCount;
     private boolean hasReachedLimit;
+
+    private record CallClass(Call call, int roundedStepCount) {}
 
     LoadPacer(int hostCount, int maxWorkflowsPerHost, Duration delayThreshold, LongSupplier clockNs) {
         this.clockNs = clockNs;
@@ -77,9 +79,11 @@ final class LoadPacer implements CallListener {
     }
 
     @Override
-    public synchronized void onCallAnswered(Call call, long latencyNs) {
+    public synchronized void onCallAnswered(Call call, int stepCount, long latencyNs) {
+        CallClass callClass = new CallClass(call, Integer.highestOneBit(stepCount));
         callCount++;
-        if (latencyNs - minLatenciesNs.merge(call, latencyNs, Math::min) >= delayThresholdNs / TARGETS_PER_THRESHOLD) {
+        if (latencyNs - minLatenciesNs.merge(callClass, latencyNs, Math::min)
+                >= delayThresholdNs / TARGETS_PER_THRESHOLD) {
             delayedCallCount++;
         }
         long nowNs = clockNs.getAsLong();

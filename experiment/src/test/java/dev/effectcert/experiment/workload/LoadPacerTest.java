@@ -32,8 +32,16 @@ class LoadPacerTest {
     }
 
     @Test
+    void shouldNotTakeTheSlowerStartOfALongWorkflowForADelay() {
+        pacer.onCallAnswered(Call.START, 5, 0);
+        pacer.onCallAnswered(Call.START, 400, MILLISECONDS.toNanos(200));
+
+        assertThat(runIntervals(2, _ -> 1)).containsExactly(HOST_COUNT, HOST_COUNT * 3 / 2);
+    }
+
+    @Test
     void shouldKeepTheQueueingDelayOfASmallMachineNearHalfTheThreshold() {
-        pacer.onCallAnswered(Call.STATUS, 0);
+        pacer.onCallAnswered(Call.STATUS, 5, 0);
 
         // 1,000 workflows in flight give a delay of 50 ms.
         assertThat(runIntervals(60, count -> count / 20).subList(10, 60))
@@ -75,6 +83,6 @@ class LoadPacerTest {
 
     private void endInterval(long latencyMs) {
         timeNs += MILLISECONDS.toNanos(300);
-        pacer.onCallAnswered(Call.STATUS, MILLISECONDS.toNanos(latencyMs));
+        pacer.onCallAnswered(Call.STATUS, 5, MILLISECONDS.toNanos(latencyMs));
     }
 }
