@@ -3,7 +3,6 @@ package dev.effectcert.experiment.interpreter;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.experiment.action.Action;
 import dev.effectcert.experiment.action.ActionContext;
 import dev.effectcert.experiment.action.Trigger;
 import dev.effectcert.experiment.cell.Cell;
@@ -20,7 +19,6 @@ import dev.effectcert.experiment.trace.PointMatcher;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.proxy.message.Message;
@@ -31,7 +29,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Runs one experiment on a cell. It reads time only from the cell's recorder: the cell's events and
@@ -43,7 +40,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private static final long PROMPT_TICK_MS = 10;
 
     private final Cell cell;
-    private final Experiment experiment;
+
     private final HoldTimes times;
     private final boolean isTraced;
     private final MessageHolds holds;
@@ -53,15 +50,13 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private final PointMatcher matcher;
     private final Stopwatch sinceProgress;
     private final Stopwatch sinceEffect;
-    private final List<ActiveInjection> injections = new ArrayList<>();
+    private final InjectionSequence injections;
     private final List<Observation> observations = new ArrayList<>();
     /** By step, the age of its first gate entry since the last point. */
     private final Map<Integer, Stopwatch> entryAges = new HashMap<>();
 
     private boolean hasStarted;
     private boolean hasEnded;
-    /** Whether a fault may have made the engine abandon a step, so that it completes without the last effect. */
-    private boolean mayAbandon;
 
     private int lastExecutor = TestedWorkflow.FIRST_HOST;
 
@@ -69,8 +64,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
     Interpreter(Cell cell, HoldTimes times, IdleTraffic idleTraffic, Experiment experiment, boolean isTraced) {
         this.cell = cell;
         this.times = times;
-        this.experiment = experiment;
         this.isTraced = isTraced;
+        injections = new InjectionSequence(experiment.injections());
         boolean awaitsDispatch = experiment.injections().stream()
                 .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
         holds = new MessageHolds(cell, idleTraffic);
@@ -85,7 +80,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** Blocks until the experiment has ended. */
     synchronized void runInRealTime() throws InterruptedException {
         while (!advanceExperiment()) {
-            wait(injections.stream().anyMatch(ActiveInjection::isTimeCritical) ? PROMPT_TICK_MS : TICK_MS);
+            wait(injections.streamStarted().anyMatch(ActiveInjection::isTimeCritical) ? PROMPT_TICK_MS : TICK_MS);
         }
     }
 
@@ -103,12 +98,12 @@ final class Interpreter implements CellListener, MessageInterceptor {
             passPoint(Point.SUBMISSION, new Trigger(cell.getSender(lastExecutor)));
         }
         setup.pollSettledGate().ifPresent(this::passGate);
-        injections.forEach(ActiveInjection::advanceInjection);
+        injections.streamStarted().forEach(ActiveInjection::advanceInjection);
         if (isAwaited(Point.PREVIOUS_FAULT)) {
             startInjection(new Trigger(cell.getSender(lastExecutor)));
         }
         boolean isCompleted = workflow.isCompleted();
-        if (isCompleted && injections.stream().allMatch(ActiveInjection::isHealed)) {
+        if (isCompleted && injections.streamStarted().allMatch(ActiveInjection::isHealed)) {
             passPoint(Point.COMPLETION, new Trigger(cell.getSender(lastExecutor)));
         }
         advanceClient();
@@ -119,7 +114,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     /** Returns whether the workflow completed, and every point was reached. */
     synchronized boolean hasSucceeded() {
-        return workflow.isCompleted() && findNextPoint().isEmpty();
+        return workflow.isCompleted() && injections.findNextPoint().isEmpty();
     }
 
     synchronized List<Observation> listObservations() {
@@ -134,7 +129,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
         Optional<ActiveInjection> started = passPoints(
                 matcher.matchMessage(message, workflow.getEffectCount()),
                 new Trigger(cell.getSender(message.host()), message, null));
-        Decision decision = offerToActions(action ->
+        Decision decision = injections
+                .offerToActions(action ->
                         Optional.of(action.interceptMessage(message)).filter(result -> result != Decision.PASS))
                 .orElse(Decision.PASS);
         if (decision == Decision.PASS && started.isPresent()) {
@@ -155,7 +151,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         Gate gate = workflow.holdGate(step - workflow.getDeclaration().firstStep(), sender, response);
         entryAges.putIfAbsent(gate.step(), gate.age());
         setup.observeGate(gate);
-        injections.forEach(injection -> injection.observeGate(gate));
+        injections.streamStarted().forEach(injection -> injection.observeGate(gate));
         passGate(gate);
         workflow.openGates(heldGate -> !holdsGate(heldGate));
         notifyAll();
@@ -167,7 +163,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             return Optional.empty();
         }
         Optional<ActiveInjection> started = passAttempt(Point.Kind.ATTEMPT, attempt);
-        Optional<Refusal> refusal = offerToActions(action -> action.chooseRefusal(attempt));
+        Optional<Refusal> refusal = injections.offerToActions(action -> action.chooseRefusal(attempt));
         // A refusal cannot be held, so the next point must be awaited before the host sees it.
         started.ifPresent(ActiveInjection::advanceInjection);
         return refusal;
@@ -184,7 +180,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
             sinceProgress.restart();
         }
         Optional<ActiveInjection> started = passAttempt(Point.Kind.EFFECT, attempt);
-        if (offerToActions(action -> Optional.of(action).filter(_ -> action.takeAck(attempt, ack)))
+        if (injections
+                .offerToActions(action -> Optional.of(action).filter(_ -> action.takeAck(attempt, ack)))
                 .isEmpty()) {
             started.ifPresentOrElse(injection -> injection.setTriggerRelease(ack::sendResponse), ack::sendResponse);
         }
@@ -192,17 +189,6 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     private boolean isTestedStep(int step) {
         return !hasEnded && workflow.getDeclaration().containsStep(step);
-    }
-
-    /** Asks the actions that are not yet healed, latest first, until one answers. */
-    private <T> Optional<T> offerToActions(Function<Action, Optional<T>> offer) {
-        for (ActiveInjection injection : injections.reversed()) {
-            Optional<T> answer = injection.isHealed() ? Optional.empty() : offer.apply(injection.getAction());
-            if (answer.isPresent()) {
-                return answer;
-            }
-        }
-        return Optional.empty();
     }
 
     private void passGate(Gate gate) {
@@ -224,74 +210,71 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** Notes an event that matches {@code points}, and starts the next injection if it awaits one of them. */
     private Optional<ActiveInjection> passPoints(List<Point> points, Trigger trigger) {
         if (isTraced && (trigger.message() == null || !workflow.hasPolledStatus())) {
-            int faultCount = injections.size() - (isApplying() ? 1 : 0);
-            observations.add(new Observation(points, trigger.message(), faultCount, workflow.isAccepted()));
+            observations.add(
+                    new Observation(points, trigger.message(), injections.countApplied(), workflow.isAccepted()));
         }
         // A host can be under one fault only, so a second fault waits for another host, or for the healing.
-        boolean isHostFree =
-                injections.isEmpty() || cell.isHostAvailable(trigger.sender().host());
+        boolean isHostFree = injections.countApplied() == 0
+                || cell.isHostAvailable(trigger.sender().host());
         return isHostFree && points.stream().anyMatch(this::isAwaited)
                 ? Optional.of(startInjection(trigger))
                 : Optional.empty();
     }
 
     private ActiveInjection startInjection(Trigger trigger) {
-        int index = injections.size();
-        ActionContext context = new ActionContext(cell, times, holds, workflow, background, trigger);
-        injections.add(new ActiveInjection(index, experiment.injections().get(index), context));
-        mayAbandon |= experiment.injections().get(index).point().kind() == Point.Kind.ATTEMPT
-                || cell.getManifest().guarantee() == Guarantee.AT_MOST_ONCE;
         entryAges.clear();
         notifyAll();
-        return injections.getLast();
-    }
-
-    private Optional<Point> findNextPoint() {
-        return experiment.injections().stream()
-                .skip(injections.size())
-                .findFirst()
-                .map(Injection::point);
-    }
-
-    private boolean isAwaited(Point point) {
-        return setup.isComplete() && !isApplying() && findNextPoint().equals(Optional.of(point));
-    }
-
-    private boolean isApplying() {
-        return !injections.isEmpty() && injections.getLast().isApplying();
+        return injections.startNext(new ActionContext(cell, times, holds, workflow, background, trigger));
     }
 
     private boolean holdsGate(Gate gate) {
-        // The awaited message may be a heartbeat, which only a running step causes.
-        boolean awaitsHeartbeat = findNextPoint()
-                .map(point -> point.kind().isMessage()
-                        ? point.step() == workflow.getEffectCount()
-                        : isTraced && point.kind() == Point.Kind.ATTEMPT)
+        boolean awaitsHeartbeat = injections
+                .findNextPoint()
+                .map(point -> needsTracedHold(point, gate))
                 .orElse(isTraced);
         Stopwatch entryAge = entryAges.get(gate.step());
         return (awaitsHeartbeat && entryAge != null && !entryAge.hasReached(times.getHeartbeatTime()))
                 || setup.holdsGate(gate)
-                || injections.stream().anyMatch(injection -> injection.holdsGate(gate));
+                || injections.streamStarted().anyMatch(injection -> injection.holdsGate(gate));
+    }
+
+    /** The message may be a heartbeat of the running step. With an outbox, that step can be ahead of the effects. */
+    private boolean needsTracedHold(Point point, Gate gate) {
+        if (!point.kind().isMessage()) {
+            return isTraced && point.kind() == Point.Kind.ATTEMPT;
+        }
+        int effectCount = workflow.getEffectCount();
+        return effectCount <= point.step() && point.step() <= Math.max(effectCount, gate.step());
+    }
+
+    private boolean isAwaited(Point point) {
+        return setup.isComplete()
+                && !injections.isApplying()
+                && injections.findNextPoint().equals(Optional.of(point));
     }
 
     /** A status request can share a statement with a claim, so none is sent while the engine's own messages matter. */
     private void advanceClient() {
-        if (!isApplying()) {
+        if (!injections.isApplying()) {
             workflow.advanceSubmission(times.getReactionTime());
         }
-        boolean awaitsMessage =
-                findNextPoint().map(point -> point.kind().isMessage()).orElse(isTraced);
+        boolean awaitsMessage = injections
+                .findNextPoint()
+                .map(point -> point.kind().isMessage())
+                .orElse(isTraced);
+        boolean mayAbandon = injections.hasRefusedAttempt()
+                || (injections.countApplied() > 0 && cell.getManifest().guarantee() == Guarantee.AT_MOST_ONCE);
         boolean isStatusDue = workflow.hasLastEffect()
                 ? !awaitsMessage
                         || sinceEffect.hasReached(times.getReactionTime().multipliedBy(2))
                 : (mayAbandon && !awaitsMessage) || sinceEffect.hasReached(times.getHoldTimeout());
         if (isStatusDue) {
-            workflow.pollStatus(host -> injections.stream().anyMatch(injection -> injection.affectsHost(host)));
+            workflow.pollStatus(host -> injections.streamStarted().anyMatch(injection -> injection.affectsHost(host)));
         }
     }
 
     private void endIfDone(boolean isCompleted) {
-        if (!injections.stream().allMatch(ActiveInjection::isFinished)
+        if (!injections.streamStarted().allMatch(ActiveInjection::isFinished)
                 || !workflow.listHeldGates().isEmpty()) {
             sinceProgress.restart();
         } else if (isCompleted || sinceProgress.hasReached(times.getHoldTimeout())) {

@@ -136,6 +136,15 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldHoldGateOfStepThatIsAheadOfItsOutbox() {
+        Point commit = new Point(Point.Kind.REQUEST, 1, "commit", Point.Filter.ANY);
+        FakeCell cell = new FakeCell(new Injection(commit, ActionKind.DROP_MESSAGE, Release.AT_ONCE));
+
+        assertThat(cell.enterGate(0, 0).state).isEqualTo("sent");
+        assertThat(cell.enterGate(0, 1).state).isEqualTo("held");
+    }
+
+    @Test
     void shouldKeepLiveOwnerInItsStepUntilItsLeaseWouldExpire() {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE));
         Response owner = cell.enterGate(0, 0);

@@ -1,0 +1,59 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.experiment.action.Action;
+import dev.effectcert.experiment.action.ActionContext;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The injections of one experiment. Each starts only after the previous one is applied. Not thread-safe. */
+final class InjectionSequence {
+    private final List<Injection> planned;
+    private final List<ActiveInjection> started = new ArrayList<>();
+
+    InjectionSequence(List<Injection> planned) {
+        this.planned = planned;
+    }
+
+    ActiveInjection startNext(ActionContext context) {
+        started.add(new ActiveInjection(started.size(), planned.get(started.size()), context));
+        return started.getLast();
+    }
+
+    Optional<Point> findNextPoint() {
+        return planned.stream().skip(started.size()).findFirst().map(Injection::point);
+    }
+
+    boolean isApplying() {
+        return !started.isEmpty() && started.getLast().isApplying();
+    }
+
+    int countApplied() {
+        return started.size() - (isApplying() ? 1 : 0);
+    }
+
+    boolean hasRefusedAttempt() {
+        return planned.stream()
+                .limit(started.size())
+                .anyMatch(injection -> injection.point().kind() == Point.Kind.ATTEMPT);
+    }
+
+    Stream<ActiveInjection> streamStarted() {
+        return started.stream();
+    }
+
+    /** Asks the actions that are not yet healed, latest first, until one answers. */
+    <T> Optional<T> offerToActions(Function<Action, Optional<T>> offer) {
+        for (ActiveInjection injection : started.reversed()) {
+            Optional<T> answer = injection.isHealed() ? Optional.empty() : offer.apply(injection.getAction());
+            if (answer.isPresent()) {
+                return answer;
+            }
+        }
+        return Optional.empty();
+    }
+}
