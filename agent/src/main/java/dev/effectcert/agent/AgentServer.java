@@ -84,16 +84,17 @@ public final class AgentServer implements AutoCloseable {
         addCommand(AgentEndpoints.ASSIGN_RUN, this::assignRun);
         addCommand(
                 AgentEndpoints.ENTER_PHASE,
-                request -> runs.getSession(request.caller()).enterPhase(request.phase()));
+                request -> runs.getSession(request.caller()).getPhases().enterPhase(request.phase()));
         server.addRoute(
                 AgentEndpoints.POLL_PROGRESS,
                 request -> runs.getSession(request.caller()).pollProgress(request.previousPoll()));
         server.addRoute(
                 AgentEndpoints.DROP_AGENTS,
-                request -> new DroppedAgents(runs.getSession(request.caller()).dropAgents(request.agents())));
+                request -> new DroppedAgents(
+                        runs.getSession(request.caller()).getPhases().dropAgents(request.agents())));
         addCommand(
                 AgentEndpoints.PASS_DRAIN_DEADLINE,
-                caller -> runs.getSession(caller).passDrainDeadline());
+                caller -> runs.getSession(caller).getPhases().passDrainDeadline());
         server.addRoute(
                 AgentEndpoints.PREPARE_SEAL, caller -> runs.getSession(caller).prepareSeal());
         server.addRoute(

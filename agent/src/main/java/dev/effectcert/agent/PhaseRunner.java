@@ -13,6 +13,7 @@ import dev.effectcert.experiment.fault.FaultInjector;
 import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.race.Races;
 import dev.effectcert.experiment.run.Deployment;
+import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.workflow.ProgressMonitor;
 import dev.effectcert.experiment.workflow.WorkflowDriver;
@@ -23,10 +24,12 @@ import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.task.Waits;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The work of each phase for this agent's groups. Phases run one at a time, each on the calling thread. */
@@ -115,6 +118,12 @@ final class PhaseRunner {
                 // The gateway measures quiet from the record of this phase's start.
             }
         }
+    }
+
+    /** Lists the hosts of the main deployment and of the cells. */
+    List<Host> listHosts() {
+        return Stream.concat(deployment.getHosts().stream(), experiments.listHosts().stream())
+                .toList();
     }
 
     Progress.Counts getCounts() {

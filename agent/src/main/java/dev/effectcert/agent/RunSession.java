@@ -8,7 +8,6 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
-import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
@@ -47,13 +46,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run on this agent, from its assignment to its release. Its monitor guards the phase. Thread-safe. */
+/** One run on this agent, from its assignment to its release. Thread-safe. */
 final class RunSession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunSession.class);
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(10);
@@ -69,13 +67,10 @@ final class RunSession implements AutoCloseable {
     private final LinkProxy proxy;
     private final FaultLog faultLog;
     private final Experiments experiments;
-    private final PhaseRunner phases;
+    private final PhaseRunner runner;
+    private final PhaseQueue phases;
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private volatile @Nullable Failure failure;
-    private volatile @Nullable Phase phase;
-    private CompletableFuture<?> phaseTask = CompletableFuture.completedFuture(true);
-    private PhaseTimer phaseTimer = new PhaseTimer(0);
-    private boolean drainDeadlinePassed;
 
     RunSession(
             Assignment assignment,
@@ -127,7 +122,8 @@ final class RunSession implements AutoCloseable {
         proxy = context.openProxy(deployment, tunnelClient, assignment.outageTimeout());
         faultLog = new FaultLog(gateway.getRecorder(), context.listOwnFaults());
         experiments = new Experiments(context, proxy, directory, sandbox, maxCellCount);
-        phases = new PhaseRunner(context, deployment, proxy, faultLog, experiments, hooks);
+        runner = new PhaseRunner(context, deployment, proxy, faultLog, experiments, hooks);
+        phases = new PhaseQueue(context, runner, experiments);
         sandbox.startMonitor(this::stopAtLimit, this::recordFailure);
         List<EventExecutor> eventLoops = StreamSupport.stream(
                         ((VertxInternal) vertx).nettyEventLoopGroup().spliterator(), false)
@@ -160,56 +156,12 @@ final class RunSession implements AutoCloseable {
         }
     }
 
-    /** Runs every phase up to {@code target} that has not been entered, in order. */
-    synchronized void enterPhase(Phase target) {
-        for (Phase next : Phase.values()) {
-            Phase current = phase;
-            if (next.compareTo(target) <= 0 && (current == null || next.compareTo(current) > 0)) {
-                queuePhase(next);
-            }
-        }
+    PhaseQueue getPhases() {
+        return phases;
     }
 
-    synchronized List<Integer> dropAgents(List<Integer> agents) {
-        if (!agents.stream().allMatch(assignment.run()::isCellAgent)) {
-            throw new HttpStatusException(
-                    422,
-                    "only an agent that holds no host of the main deployment can be dropped, but agents is " + agents);
-        }
-        if (!experiments.listDroppedAgents().containsAll(agents) && !drainDeadlinePassed) {
-            // An abort leaves only a committed seal prepared.
-            gateway.abortSeal();
-            if (!gateway.isSealPrepared()) {
-                agents.forEach(experiments::dropAgent);
-                if (phase == Phase.HEALING || phase == Phase.QUIET) {
-                    queuePhase(Phase.HEALING);
-                }
-            }
-        }
-        return experiments.listDroppedAgents();
-    }
-
-    synchronized Progress pollProgress(@Nullable ClockMarker previousPoll) {
-        if (previousPoll != null) {
-            context.recordEvent(previousPoll);
-        }
-        Duration quiet = gateway.getAccruedQuiet();
-        boolean isDone = phase != null
-                && phaseTask.isDone()
-                && !phaseTask.isCancelled()
-                && (phase != Phase.QUIET
-                        || quiet.compareTo(context.plan().getQuietWindow()) >= 0
-                        || gateway.isSealPrepared());
-        long nowNs = gateway.getRecorder().getTimeNs();
-        return new Progress(
-                phase,
-                isDone,
-                phaseTimer.recordPoll(nowNs, previousPoll == null),
-                nowNs,
-                phases.getCounts(),
-                quiet,
-                Duration.ofMillis(gateway.getCounters().storageDelayMs()),
-                findFailure());
+    Progress pollProgress(@Nullable ClockMarker previousPoll) {
+        return phases.pollProgress(previousPoll, findFailure());
     }
 
     /** No run with a {@link HarnessFailed} record can pass, so the coordinator aborts it, whichever part recorded that. */
@@ -219,17 +171,6 @@ final class RunSession implements AutoCloseable {
                 : gateway.findHarnessFailure()
                         .map(cause -> new Failure(Failure.Kind.HARNESS, cause))
                         .orElse(null);
-    }
-
-    synchronized void passDrainDeadline() {
-        if (phase != Phase.QUIET) {
-            throw new HttpStatusException(422, "the drain deadline applies to phase QUIET, but the phase is " + phase);
-        }
-        if (!drainDeadlinePassed) {
-            drainDeadlinePassed = true;
-            context.recordEvent(new DrainDeadlinePassed());
-            queueTask(() -> tasks.runInParallel(listHosts(), Host::shutDownProcess));
-        }
     }
 
     boolean prepareSeal() {
@@ -246,7 +187,7 @@ final class RunSession implements AutoCloseable {
 
     /** The processes keep running, because another agent may still be waiting for quiet and need the services. */
     Optional<List<StreamSeal>> commitSeal() {
-        listHosts().forEach(Host::recordCurrentStall);
+        runner.listHosts().forEach(Host::recordCurrentStall);
         return awaitWitness(gateway.commitSeal());
     }
 
@@ -255,7 +196,7 @@ final class RunSession implements AutoCloseable {
             context.recordEvent(new HarnessFailed(harnessFailure));
         }
         faultLog.skipRemainingFaults();
-        listHosts().forEach(Host::recordCurrentStall);
+        runner.listHosts().forEach(Host::recordCurrentStall);
         CompletableFuture<List<StreamSeal>> seals = gateway.forceSeal();
         tasks.cancelTasks();
         return awaitWitness(seals);
@@ -291,25 +232,6 @@ final class RunSession implements AutoCloseable {
         }
     }
 
-    private synchronized void queuePhase(Phase next) {
-        phase = next;
-        phaseTimer = new PhaseTimer(gateway.getRecorder().getTimeNs());
-        queueTask(() -> phases.runPhase(next));
-    }
-
-    private synchronized void queueTask(Runnable task) {
-        CompletableFuture<?> previousTask = phaseTask;
-        phaseTask = tasks.forkTask(() -> {
-            Waits.awaitResult(previousTask);
-            task.run();
-        });
-    }
-
-    private List<Host> listHosts() {
-        return Stream.concat(deployment.getHosts().stream(), experiments.listHosts().stream())
-                .toList();
-    }
-
     private static <T> T awaitWitness(CompletableFuture<T> operation) {
         if (!Waits.awaitCompletion(operation, SEAL_TIMEOUT)) {
             throw new HttpStatusException(
@@ -335,6 +257,7 @@ final class RunSession implements AutoCloseable {
     }
 
     private void recordFailure(Throwable cause) {
+        Phase phase = phases.getPhase();
         if (cause instanceof EngineStartException) {
             String message = Objects.requireNonNull(cause.getMessage());
             context.recordEvent(new PhaseAbandoned(Objects.requireNonNull(phase), message));

@@ -13,6 +13,9 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.supervisor.sandbox.Isolation;
@@ -91,9 +94,14 @@ class AgentServerTest {
     }
 
     private Assignment createAssignment(String manifestYaml, List<List<Address>> shards) throws IOException {
+        return createAssignment(manifestYaml, shards, null);
+    }
+
+    private Assignment createAssignment(String manifestYaml, List<List<Address>> shards, Experiment replay)
+            throws IOException {
         Manifest manifest = Manifests.load(Files.writeString(root.resolve("engine.yaml"), manifestYaml));
         RunDescription run =
-                new RunDescription(RUN_ID, "test", "sha256:0", 1, manifest, Profiles.load("quick"), 1, 1, 1);
+                new RunDescription(RUN_ID, "test", "sha256:0", 1, manifest, Profiles.load("quick"), 1, 1, 1, replay);
         return new Assignment(
                 run,
                 run.createPlan().computeScheduleDigest(),
@@ -196,6 +204,23 @@ class AgentServerTest {
         assertThat(root.resolve("logs/host-5.log")).content().startsWith("incarnation 1 of node5");
         client.releaseRun();
         assertThat(root.resolve("agent")).isEmptyDirectory();
+    }
+
+    @Test
+    void shouldReachSealAlthoughNoCellStarts() throws IOException {
+        AgentClient client = createClient(1);
+        client.assignRun(createAssignment(
+                MANIFEST, assignment.shards(), new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of())));
+        client.enterPhase(Phase.QUIET);
+
+        Progress progress =
+                await().atMost(Duration.ofMinutes(2)).until(() -> client.pollProgress(null), Progress::phaseDone);
+
+        assertThat(progress.failure()).isNull();
+        assertThat(progress.counts().experiments().finished()).isZero();
+        assertStatus(422, () -> client.dropAgents(List.of(0)));
+        client.downloadLogs(root.resolve("logs"));
+        assertThat(root.resolve("logs/cell-1-host-2.log")).content().startsWith("incarnation 1 of node2");
     }
 
     @Test

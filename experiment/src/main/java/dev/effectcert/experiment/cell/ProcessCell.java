@@ -117,6 +117,8 @@ final class ProcessCell implements Cell, AutoCloseable {
     void stopCell(String cause) {
         getRecorder().recordEvent(new CellStopped(cause));
         close();
+        // A partition would keep its attempts out of the evidence, and prevent the seal.
+        deployment.getHosts().forEach(host -> Waits.awaitResult(gateway.healHost(host.getIndex())));
     }
 
     @Override
