@@ -4,11 +4,13 @@ import static dev.effectcert.plan.Fault.Kind.PAUSE;
 import static dev.effectcert.plan.Partition.Target.SERVICES;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
 import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -93,6 +95,17 @@ class ClaimBoundTest {
     void shouldExplainALaterStepOfAWorkflowWhoseLeaseAnOutageHadJustEnded(long crashMs, long namedMs, Reason expected) {
         nameWorkflow(scriptRepeat(70).crashServices(crashMs, -200).sendNeighbor(-1, A, 0), A, namedMs, 0)
                 .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldExplainTheStepAfterOneWhoseCompletionWaitedThroughAnOutage() {
+        var script = scriptStep()
+                .crashServices(-20, 3000)
+                .addEvent(2700, new ServiceStarting("store"))
+                .sendNeighbor(-1, A, 0)
+                .sendEffect(A, "first", 3070)
+                .sendEffect(A, "second", 3130);
+        nameWorkflow(script, A, -100, 0).assertRepeat(EXPLAINED_REPEAT);
     }
 
     @Test

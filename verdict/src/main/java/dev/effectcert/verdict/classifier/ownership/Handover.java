@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Handover(
         Ownership owner,
+        boolean hasPredecessor,
         long claimNs,
         long deadlineNs,
         @Nullable Sender successor,
@@ -26,7 +27,7 @@ record Handover(
 
     /** Returns whether the owner was the first to send the previous step, and so may have kept the workflow's lease. */
     boolean continuesWorkflow() {
-        return claimNs == owner.earliestClaimNs() && owner.dependencyNs().orElse(TimeRange.INFINITY_NS) <= claimNs;
+        return !hasPredecessor && owner.dependencyNs().orElse(TimeRange.INFINITY_NS) <= owner.earliestClaimNs();
     }
 
     boolean needsProof() {

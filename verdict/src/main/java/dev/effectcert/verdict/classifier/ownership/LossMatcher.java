@@ -174,7 +174,7 @@ public final class LossMatcher {
         if (claimNs > owner.exitNs() || !mayBeLost(owner)) {
             return List.of();
         }
-        Handover handover = new Handover(owner, claimNs, deadlineNs, successor, timeouts, certainty);
+        Handover handover = new Handover(owner, !losses.isEmpty(), claimNs, deadlineNs, successor, timeouts, certainty);
         long limitNs = Math.min(deadlineNs, owner.findSettlementNs(timeouts));
         return (handover.needsProof() ? LossRule.FACT_RULES : LossRule.ALL_RULES)
                 .stream()
