@@ -1,5 +1,7 @@
 # Matching repeats to lost executions
 
+The rules below took noise for proof of a loss. [Only facts explain a repeat](facts-and-noise.md) replaces them, and keeps the search.
+
 ## Problem
 
 The [first classifier](repeat-classification.md) asked whether any fault overlapped a step's window, and gave each fault a capacity. Nine
