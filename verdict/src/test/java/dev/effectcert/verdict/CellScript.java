@@ -123,11 +123,15 @@ final class CellScript {
     }
 
     CellScript sendEffect(Sender sender, String execution) {
+        return sendEffect(sender, "step" + getStep(), execution);
+    }
+
+    CellScript sendEffect(Sender sender, String logicalId, String execution) {
         int step = getStep();
         String payload = history.plan
                 .createCellPlan(new HostGroup(agent, 0, 2), List.of(), List.of(), new TreeSet<>())
                 .getPayload(step);
-        return addEvents(new Attempt(step, sender, "step" + step, execution + step, execution + step, payload));
+        return addEvents(new Attempt(step, sender, logicalId, execution + step, execution + step, payload));
     }
 
     CellScript completeWorkflow() {

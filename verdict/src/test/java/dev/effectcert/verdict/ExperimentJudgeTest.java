@@ -67,6 +67,20 @@ class ExperimentJudgeTest {
     }
 
     @Test
+    void shouldFailForLogicalIdThatTwoStepsOfOneCellShare() {
+        cell.startExperiment(SINGLE)
+                .submitAgain(0)
+                .sendEffect(A, "shared", "first")
+                .endExperiment();
+        cell.startExperiment(SINGLE)
+                .submitAgain(0)
+                .sendEffect(A, "shared", "first")
+                .endExperiment();
+
+        assertReason(Requirement.STABLE_IDENTITY, Reason.SHARED_LOGICAL_ID);
+    }
+
+    @Test
     void shouldBlameTheLabUntilAnUndisturbedAttemptLands() {
         // The stall is recorded by two event loops, after the experiment has ended.
         startSingle().endExperiment().addAgentEvents(new AgentStalled(STALL_NS), new AgentStalled(STALL_NS));

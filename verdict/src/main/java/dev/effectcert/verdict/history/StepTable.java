@@ -117,9 +117,13 @@ public final class StepTable {
         return page == null ? 0 : page.recordCounts[step % PAGE_SIZE];
     }
 
+    /** Must be called once, after the last record and before any query. */
+    void indexCollisions() {
+        Stream.of(IdKind.values()).forEach(this::findCollisions);
+    }
+
     /** Returns every step with records, except those whose only record is an attempt with its own ids and payload. */
     public BitSet selectNontrivialSteps() {
-        Stream.of(IdKind.values()).forEach(this::findCollisions);
         BitSet steps = (BitSet) stepsWithAlteredPayload.clone();
         streamPageNumbers().forEach(pageNumber -> addNontrivialSteps(pageNumber, steps));
         return steps;
