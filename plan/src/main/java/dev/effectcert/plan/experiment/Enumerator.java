@@ -119,6 +119,13 @@ public final class Enumerator {
                     TWO_STEPS,
                     new Injection(Point.COMPLETION, ActionKind.CRASH_SERVICES, Release.AT_ONCE),
                     new Injection(Point.COMPLETION, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE)));
+            // A surviving owner reads nothing back, so only a successor shows what the services have lost.
+            for (Point point : listGatewayPoints(TWO_STEPS, Kind.EFFECT)) {
+                for (Release release : List.of(Release.AT_ONCE, Release.PAST_TIMEOUTS)) {
+                    Injection outage = new Injection(Point.PREVIOUS_FAULT, ActionKind.CRASH_SERVICES, release);
+                    experiments.add(createExperiment(TWO_STEPS, createCrash(manifest, point), outage));
+                }
+            }
         }
         if (manifest.capabilities().contains(Capability.PARALLEL_BRANCHES)) {
             experiments.addAll(
