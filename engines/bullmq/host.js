@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { FlowProducer, Queue, Worker } from "bullmq";
+import { FlowProducer, Job, Queue, Worker } from "bullmq";
 import { Redis } from "ioredis";
 import { GatewayClient, getClaimPort, getServicePort, serveHost } from "./effectcert.js";
 
@@ -31,35 +31,36 @@ const flows = new FlowProducer({ connection }).on("error", console.error);
 const queue = new Queue(STEP_QUEUE, { connection }).on("error", console.error);
 const worker = new Worker(STEP_QUEUE, runJob, { ...workerOptions, concurrency: 32 }).on("error", console.error);
 
-/** A worker that never polls, on the queue of a step that awaits a dispatch. */
+/** A worker on the queue of a step that awaits a dispatch. Its only job is one that the dispatch has claimed. */
 class DispatchWorker extends Worker {
-  /** @param {string} workflowId @param {Redis} connection */
-  constructor(workflowId, connection) {
-    super(workflowId, runJob, { ...workerOptions, connection, autorun: false });
+  /** @type {StepJob[]} */
+  #claimedJobs = [];
+
+  /** @param {string} workflowId */
+  constructor(workflowId) {
+    // A closing worker records its job's result, and fetches no other.
+    const processor = (/** @type {StepJob} */ job) => runJob(job).finally(() => void this.close().catch(console.error));
+    super(workflowId, processor, { ...workerOptions, autorun: false });
     this.on("error", console.error);
   }
 
-  /**
-   * Processes a job that another connection claimed, as the worker's main loop would.
-   * @param {StepJob} job @param {string} token
-   */
-  async processClaimedJob(job, token) {
-    if (!this.opts.skipLockRenewal) {
-      this.lockManager.start();
-    }
-    await this.processJob(this.createJob(job.asJSON(), String(job.id)), token, () => false);
+  /** @param {string} jobId @param {string} token */
+  async processClaimedJob(jobId, token) {
+    // A job object uses the connection that loaded it, and the claim link carries only claims.
+    const job = /** @type {StepJob} */ (await Job.fromId(this, jobId));
+    this.#claimedJobs.push(Object.assign(job, { token }));
+    await this.run();
   }
 
-  /**
-   * Checks for stalls while the job is active. A stalled job then waits for the next dispatch.
-   * @param {string} jobId
-   */
-  async recoverStalledJob(jobId) {
-    await this.startStalledCheckTimer();
-    while ((await this.backend.getState(jobId)) === "active") {
-      await sleep(STALLED_INTERVAL_MS);
-    }
+  async moveToActive() {
+    return /** @type {StepJob} */ (this.#claimedJobs.pop());
   }
+}
+
+/** @param {string} queueName @param {string} jobId */
+async function getJobState(queueName, jobId) {
+  const dispatchQueue = new Queue(queueName, { connection, skipMetasUpdate: true }).on("error", console.error);
+  return dispatchQueue.getJobState(jobId).finally(() => dispatchQueue.close());
 }
 
 /** @param {number} port */
@@ -102,20 +103,29 @@ serveHost({
     let state = await queue.getJobState(workflowId);
     if (state === "unknown") {
       // The root is in the dispatch queue if it is the only step.
-      const dispatchQueue = new Queue(workflowId, { connection, skipMetasUpdate: true }).on("error", console.error);
-      state = await dispatchQueue.getJobState(workflowId).finally(() => dispatchQueue.close());
+      state = await getJobState(workflowId, workflowId);
     }
     return state === "unknown" ? undefined : { completed: state === "completed" };
   },
 
   async executeDispatch({ dispatchId, workflow }) {
-    const claimer = new DispatchWorker(workflow.workflowId, claimConnection);
-    const processor = new DispatchWorker(workflow.workflowId, connection);
+    const claimer = new Worker(workflow.workflowId, null, { ...workerOptions, connection: claimConnection }).on(
+      "error",
+      console.error,
+    );
+    const processor = new DispatchWorker(workflow.workflowId);
     try {
       await Promise.all([claimer.waitUntilReady(), processor.waitUntilReady()]);
       const [jobId, token] = [getJobId(workflow, 0), randomUUID()];
       const job = await gateway.probeClaim(dispatchId, jobId, () => claimer.getNextJob(token, { block: false }));
-      await (job ? processor.processClaimedJob(job, token) : processor.recoverStalledJob(jobId));
+      if (job) {
+        return await processor.processClaimedJob(jobId, token);
+      }
+      // A loser checks for stalls while the job is active. A stalled job then waits for the next dispatch.
+      await processor.startStalledCheckTimer();
+      while ((await getJobState(workflow.workflowId, jobId)) === "active") {
+        await sleep(STALLED_INTERVAL_MS);
+      }
     } finally {
       await Promise.all([claimer.close(), processor.close()]);
     }
