@@ -30,6 +30,8 @@ const workerOptions = {
 const flows = new FlowProducer({ connection }).on("error", console.error);
 const queue = new Queue(STEP_QUEUE, { connection }).on("error", console.error);
 const worker = new Worker(STEP_QUEUE, runJob, { ...workerOptions, concurrency: 32 }).on("error", console.error);
+/** @type {Set<Worker>} */
+const openWorkers = new Set([worker]);
 
 /** A worker on the queue of a step that awaits a dispatch. Its only job is one that the dispatch has claimed. */
 class DispatchWorker extends Worker {
@@ -114,6 +116,7 @@ serveHost({
       console.error,
     );
     const processor = new DispatchWorker(workflow.workflowId);
+    openWorkers.add(processor);
     try {
       await Promise.all([claimer.waitUntilReady(), processor.waitUntilReady()]);
       const [jobId, token] = [getJobId(workflow, 0), randomUUID()];
@@ -128,8 +131,12 @@ serveHost({
       }
     } finally {
       await Promise.all([claimer.close(), processor.close()]);
+      openWorkers.delete(processor);
     }
   },
 });
 
-process.once("SIGTERM", () => worker.close().finally(() => process.exit()));
+process.once("SIGTERM", async () => {
+  await Promise.allSettled([...openWorkers].map((openWorker) => openWorker.close()));
+  process.exit();
+});

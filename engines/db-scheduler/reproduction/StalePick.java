@@ -1,4 +1,5 @@
 import com.github.kagkarlsson.scheduler.Scheduler;
+import com.github.kagkarlsson.scheduler.SchedulerClient;
 import com.github.kagkarlsson.scheduler.SchedulerName;
 import com.github.kagkarlsson.scheduler.task.Task;
 import com.github.kagkarlsson.scheduler.task.helper.Tasks;
@@ -35,8 +36,8 @@ void main(String[] arguments) throws Exception {
     boolean locksAndFetches = List.of(arguments).contains("lock-and-fetch");
     PGSimpleDataSource database = new PGSimpleDataSource();
     database.setUrl(arguments[0]);
-    startScheduler("A", createStallingSource(database), locksAndFetches)
-            .scheduleIfNotExists(task.instance("1", 0), Instant.now());
+    SchedulerClient.Builder.create(database, task).build().scheduleIfNotExists(task.instance("1", 0), Instant.now());
+    startScheduler("A", createStallingSource(database), locksAndFetches);
     stallStart.join();
     startScheduler("B", database, locksAndFetches);
     boolean hasRepeated = lastStepRepeat.join();
@@ -55,11 +56,14 @@ Scheduler startScheduler(String name, DataSource database, boolean locksAndFetch
     return scheduler;
 }
 
-/** Stalls the thread that has committed the first pick, as a late reply would, until step 1 has begun. */
+/** Stalls, as a paused process would, from the commit of the first pick until step 1 has begun. */
 DataSource createStallingSource(DataSource database) {
     return new PGSimpleDataSource() {
         @Override
         public Connection getConnection() throws SQLException {
+            if (stallStart.isDone()) {
+                lastStepStart.join();
+            }
             Connection connection = database.getConnection();
             AtomicBoolean hasPicked = new AtomicBoolean();
             InvocationHandler handler = (_, method, values) -> {
