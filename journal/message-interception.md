@@ -54,3 +54,16 @@ two more on the store's if it is tunnelled. This projects to about 13,000 for th
 
 A longer timeout for one attempt would inherit TCP's backoff, and could open long after the outage. Attempts of 10 s are retried instead. The other agent may accept an attempt
 that has been abandoned, so it no longer reports a tunnel as broken before the first frame.
+
+## Twelve invented defects
+
+The defects of [the second trial](scenario-spares.md#a-second-trial-with-invented-defects) that could pass were known only by kind, so a model wrote twelve
+variants of those kinds. It knew the design of the experiments, and the enumeration was extended for the three that need a refusal and a crash. They are
+therefore regression tests, and no estimate of the share of unseen defects that is found. Two of them showed gaps under `thorough`, on seed 1:
+
+| Variant | First result | Cause | Change |
+|---|---|---|---|
+| `unseparated-logical-id` | `pass` | The collision was on record. The judge indexed colliding ids only for the main deployment | They are indexed for every cell too |
+| `expired-outbox` | `fail`, by two sampled pairs of about 1,580 experiments | An owner that survives an outage reads nothing back, so no single fault shows lost data | Four required experiments crash the owner together with the services |
+
+Padding ids to different lengths cannot make two ids without a separator collide. The fault-free workflow after a long one now has that one's id with `1` appended.
