@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,7 +68,9 @@ class SchemasTest {
                         "/properties/services/items",
                         "/services/0")
                 .forEach((schemaPointer, pointer) -> {
-                    assertThat(schema.at(schemaPointer + "/required"))
+                    assertThat(Stream.of("/required", "/oneOf/0/required")
+                                    .flatMap(keyword ->
+                                            schema.at(schemaPointer + keyword).valueStream()))
                             .map(JsonNode::asText)
                             .containsExactlyElementsOf(minimal.at(pointer)
                                     .propertyStream()
