@@ -1,0 +1,61 @@
+# Where experiments run
+
+## Problem
+
+An engine has over a thousand single faults, and each takes a few leases. They must run side by side without one's fault
+excusing another's repeat, and a third of them crash a process. The judge, the witness and the seal knew one deployment whose
+plan is drawn from the seed, but experiments come from traces that exist only once the run has begun.
+
+## Cells or the shared deployment
+
+| Option | Result |
+|---|---|
+| Experiments on reserved hosts of the main deployment, as scenarios are | Not built. Without a dispatch any host can claim the workflow, so no host can be reserved. A crash of the services is a loss for every step in flight, so those experiments must run alone: 290 service starts in one `thorough` run, at about 5 s each, are 24 minutes |
+| One whole run for each cell | Not built. Each needs its own witness streams, seal and quiet window, and something must still combine the verdicts |
+| Cells inside one run | Chosen. 1,543 experiments took 9.6 minutes on 16 cells, which is 160 a minute. The scenarios of the same run staged 24 faults in 17 s on 8 hosts, or 85 a minute, and have no more to stage |
+
+## Records
+
+| Option | Result |
+|---|---|
+| Run-wide indexes, with a range for each cell | Rejected. The number of cells and of their workflows is not known in advance, and every rule would have to ask whether a fault belongs to a step's deployment. One rule that forgot would excuse a duplicate |
+| Streams for each cell | Rejected. Streams are registered before the first ack, and one clock and one sequence must order the quiet window |
+| An envelope in the agent's streams | Chosen. It costs one or two bytes a record. A cell is read back as evidence of its own, with a plan built from its declarations, so no rule changed, and isolation holds by construction |
+
+The reference engine's `thorough` bundle has 19 MB.
+
+Two wrong guesses. We took a cell's payloads from the main plan, whose control steps share one payload; the first judged run was
+`blocked` for altered payloads. And we expected a cell to borrow the main deployment's controls, but a replay has no main
+deployment, so each cell runs two of its own.
+
+## Sharing without messages
+
+A queue in the coordinator would balance agents best, but would give the coordinator state, and make an experiment's agent depend on
+timing. Instead each agent traces the fault-free workflows itself, which takes about 20 s beside the races, and keeps what the
+experiment's id assigns to it. The first version used the id modulo the number of agents. That cannot drop an agent without moving
+every share, so each experiment now draws its own sequence of agents and takes the first that remains.
+
+A dropped agent's finished experiments are repeated too. Their cells have no quiet window, and counting them would weaken P3. Since
+the quiet window is most of a certification's time, most losses fall into it, so an agent must be able to leave that phase again.
+
+## Capacity
+
+We guessed that cells only wait for leases, and that memory would bound them. Processor time does. With 16 cells of the reference
+engine on a shared 32-core machine:
+
+| Part | Cores | PSS, MiB |
+|---|---|---|
+| The cells, and the 8 idle hosts of the main deployment | 2.0 | 2,361 |
+| Agent | 1.2 | 180 |
+| Three witness nodes | 0.56 | 511 |
+
+On a quiet 8-core machine, 32 cells kept the processors 72% busy and ran 4 experiments a second, which is 1.4 s of processor time
+each. 4 of 1,598 needed a retry. A fixed number of cells would be wrong by a factor of ten between engines, so the pool measures
+the machine instead.
+
+| Change | Effect |
+|---|---|
+| No cell works while the processors are over 60% busy | With 64 hosts on 8 cores, the races kept all traces from running: the first ended after 93 s. One cell for every 4 cores now works before the load regardless |
+| Deferring a cell's records by up to 100 ms, to share batches | The witness went from 0.56 to 0.47 cores in one run of each, under 3% of the total. Dropped |
+| Taking idle agents of a lab for cells | Not built. The first runs would take the room that later ones need for hosts. Agents with `maxHosts: 0` leave that choice to the operator |
+| Killing a cell whose fault-free workflow does not complete | Dropped. Only a quiet window proves that its effect was lost, so it keeps running |
