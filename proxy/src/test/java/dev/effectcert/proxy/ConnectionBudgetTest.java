@@ -57,7 +57,7 @@ class ConnectionBudgetTest {
             }
 
             for (Socket socket : sockets.subList(0, 8)) {
-                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+                LinkFixture.assertClosedByProxy(socket);
             }
             sockets.get(8).getOutputStream().write(7);
             assertThat(sockets.get(9).getInputStream().read()).isEqualTo(7);

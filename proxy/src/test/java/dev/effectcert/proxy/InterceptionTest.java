@@ -174,7 +174,7 @@ class InterceptionTest {
     void shouldCloseOnlyItsOwnSockets() throws Exception {
         cell.close();
 
-        assertThat(client.getInputStream().read()).isEqualTo(-1);
+        LinkFixture.assertClosedByProxy(client);
         assertThat(closeCauses).isEmpty();
         try (Socket otherClient = LinkFixture.connectLink(fixture.proxy.openLinks(0), LinkFixture.SERVICE_PORT);
                 Socket otherServer = listener.accept()) {

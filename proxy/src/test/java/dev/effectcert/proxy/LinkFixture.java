@@ -1,5 +1,7 @@
 package dev.effectcert.proxy;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
@@ -21,8 +23,11 @@ import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import io.netty.util.NetUtil;
 import io.vertx.core.Vertx;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +98,13 @@ public final class LinkFixture implements Recorder, AutoCloseable {
         socket.setSoTimeout(20_000);
         socket.setTcpNoDelay(true);
         return socket;
+    }
+
+    /** A closing proxy resets the second end of a connection if it sees the first end close before it reaches the second. */
+    static void assertClosedByProxy(Socket socket) throws IOException {
+        socket.setSoTimeout(20_000);
+        assertThatThrownBy(new DataInputStream(socket.getInputStream())::readByte)
+                .isInstanceOfAny(EOFException.class, SocketException.class);
     }
 
     LinkMonitor monitorLinks(HostLinks links, Sender sender) {
