@@ -17,3 +17,17 @@ They come from BullMQ's changelog and DBOS's issue tracker, and are those that a
 
 db-scheduler's issue 365, heartbeats that stop first at shutdown, was fixed in April 2023. The adapter calls a constructor of
 today's `Scheduler`, so that pair was not tried.
+
+## What happened
+
+[The results](../docs/release-pairs.md) match the three predictions, but only after a change to the adapter.
+
+- **The first run of 4.12.7 missed its bug.** The scenario stops a host whose dispatched step is at its gate, and the adapter
+  closed only its main worker and exited, which is a crash. Once it closed every worker, 4.12.7 failed in that scenario. The
+  harness does not say when a host never drains, so an adapter with this mistake leaves the engine's drain untested.
+- **The fixed release did not pass.** 4.12.8 failed with the first adapter, and was `blocked` with the second. In both runs a host
+  that was partitioned from its replies popped a job without locking it, the stall check gave the job to another host within a
+  second, and the first host ran it after its workflow had completed. A script with two plain workers and a TCP relay that held
+  one's replies, and no effectcert, ran the job twice on 4.12.8 and once on 5.0.0. The judge left the second run undetermined
+  because the partition also covered the witness.
+- BullMQ 6.8.0 and DBOS 1.1.0 could not be installed. 6.9.14 stands in for the first.

@@ -17,7 +17,7 @@ Only the chosen design was built. The others were rejected by reasoning, not by 
 | A user namespace under a root agent too | The engine would still be the owner of root's files, `/proc/sys` among them |
 | Hide the lab's paths and show the rest | Fails open for each path that nobody listed |
 | Control groups for the limits | Need root or delegation, and differ between versions 1 and 2 |
-| A network namespace for each run | The gateway, the link proxy and the host client would need sockets inside it, and a JVM cannot enter a user namespace. It takes a relay on the effect path. This is the largest remaining gap |
+| A network namespace for each run | The gateway, the link proxy and the host client would need sockets inside it, and a JVM cannot enter a user namespace. It seemed to take a relay on the effect path; see below |
 
 Chosen: one init process for each run holds the namespaces, and each host enters them with `nsenter`. Init reads a pipe from the
 agent, so the kernel ends the run with the agent. Limits are polled from the sandbox's own /proc.
@@ -63,7 +63,7 @@ It also asserts that no descriptor can be opened, since writing to init's standa
 
 ## A network namespace for each run
 
-Runs share their machine's loopback interface, so a build could connect to another run's hosts or database. The guess above, that
+Runs shared their machine's loopback interface, so a build could connect to another run's hosts or database. The guess above, that
 a namespace needs a relay, was wrong: a socket stays in the namespace in which it was created, whichever process uses it.
 
 A prototype had a broker process in the namespace open unbound sockets, 128 at a time, which the agent copied with `pidfd_getfd`.
@@ -72,5 +72,22 @@ The JDK or Netty created a channel as usual, and `dup3` replaced its socket befo
 be used only after the broker had closed its copies, or closing a connection would delay its FIN. PostgreSQL and two agents worked
 in it, as root and as non-root.
 
-It is not in the product, because it changes every socket on the effect path and was never timed or run with 200 hosts. The
-scheduler instead gives a machine to one team at a time.
+That design is now in the product, and the scheduler no longer gives a machine to one team at a time. What changed from the prototype:
+
+| Question | Choice | Why |
+|---|---|---|
+| Bringing up the loopback interface | An `ioctl` by the agent, on a socket of the namespace | The creator of a user namespace has every capability in it, so iproute2 is not needed |
+| Control racers and canaries | They stay in the machine's namespace, and the gateway listens on the same port in both | They keep the JDK's HTTP client |
+| Calls to hosts | A Vert.x instance for each run | Its channel factory belongs to the instance |
+| Waiting for the broker | It works one batch of 64 ahead | An event loop normally finds the next batch in the pipe |
+| `setns` on a thread under a root agent | No | It would be a second path, and the only one that CI tests |
+
+With 16 hosts and 1,000,000 steps on 8 cores, the load's rate in the whole sandbox was 1.005, 0.982 and 1.006 times the unconfined
+rate, in three alternating pairs. A non-root lab passed the reference engine under `thorough`, cells included. It has not been run
+with 200 hosts.
+
+## The thread limit
+
+The default for 200 hosts asked `prlimit` for 110,592 threads, above the hard limit of an 8 GiB machine. Every host then exited 1,
+which was the engine's `blocked`. The default now fits the hard limit. The general fix is a trial command through the same chain
+of programs before the engine's first process: whatever makes that fail is the lab's fault.
