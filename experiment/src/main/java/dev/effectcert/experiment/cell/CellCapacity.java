@@ -68,13 +68,12 @@ public final class CellCapacity {
 
     /** Returns how many cells may be busy until the next call. */
     int computeBusyLimit(int busyCount) {
-        int floor = switch (phase) {
-            case LOAD -> 0;
-            // Waiting would help no other phase.
-            case HEALING -> machine.getCoreCount();
-            // Traces need little processor time, and every experiment waits for them.
-            default -> getMaxStartingCount();
-        };
+        // Even with idle processors, experiments would compete with the load for the disks and the witness.
+        if (phase == Phase.LOAD) {
+            return 0;
+        }
+        // Before the load, every experiment waits for the traces. After it, waiting would help no other phase.
+        int floor = phase == Phase.HEALING ? machine.getCoreCount() : getMaxStartingCount();
         return Math.max(
                 floor, machine.measureProcessorLoad() < MAX_PROCESSOR_LOAD ? busyCount + getMaxStartingCount() : 0);
     }

@@ -48,9 +48,9 @@ public final class Experiments implements AutoCloseable {
         }
     }
 
-    /** From now on, no experiment starts while the processors are busy. */
+    /** Starts no further experiment until {@link #finishExperiments}, unless this agent takes no part in the load. */
     public void yieldToLoad() {
-        capacity.setPhase(Phase.LOAD);
+        capacity.setPhase(context.listOwnGroups().isEmpty() ? Phase.HEALING : Phase.LOAD);
     }
 
     /** Blocks until the experiments have ended. The main deployment must have no further work. */

@@ -48,9 +48,15 @@ class CellCapacityTest {
         assertThat(capacity.computeBusyLimit(10)).isEqualTo(14);
         machine.processorLoad = 0.9;
         assertThat(capacity.computeBusyLimit(10)).isEqualTo(4);
-        capacity.setPhase(Phase.LOAD);
-        assertThat(capacity.computeBusyLimit(10)).isZero();
+
         capacity.setPhase(Phase.HEALING);
         assertThat(capacity.computeBusyLimit(10)).isEqualTo(16);
+    }
+
+    @Test
+    void shouldPauseForTheLoadOnIdleMachine() {
+        capacity.setPhase(Phase.LOAD);
+
+        assertThat(capacity.computeBusyLimit(10)).isZero();
     }
 }
