@@ -17,6 +17,6 @@ host:
   executors: 4
 services:
   - name: postgres
-    command: [bash, target/runtime/postgres.bash, start, target/runtime/steps.sql, schema.sql]
-    readinessCommand: [bash, target/runtime/postgres.bash, check]
+    builtIn: postgresql
+    arguments: [target/runtime/steps.sql, schema.sql]
     claimLink: true
