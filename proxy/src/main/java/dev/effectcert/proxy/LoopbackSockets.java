@@ -3,6 +3,7 @@ package dev.effectcert.proxy;
 import dev.effectcert.transport.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -48,6 +49,7 @@ final class LoopbackSockets implements AutoCloseable {
                 .channelFactory((ChannelFactory<NioServerSocketChannel>) network::openNioListener)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.AUTO_READ, false)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, createReadAllocator())
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -82,6 +84,7 @@ final class LoopbackSockets implements AutoCloseable {
                 .channelFactory((ChannelFactory<NioSocketChannel>) network::openNioChannel)
                 .option(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .option(ChannelOption.AUTO_READ, false)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, createReadAllocator())
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(NetUtil.LOCALHOST4, port);
         channels.add(connecting.channel());
@@ -93,5 +96,10 @@ final class LoopbackSockets implements AutoCloseable {
             }
         });
         return connecting.channel();
+    }
+
+    /** Netty's default shrinks to 64 bytes after small polls. One read delimits an unframed message, which that would split. */
+    private static AdaptiveRecvByteBufAllocator createReadAllocator() {
+        return new AdaptiveRecvByteBufAllocator(/* minimum= */ 2048, /* initial= */ 2048, /* maximum= */ 65_536);
     }
 }

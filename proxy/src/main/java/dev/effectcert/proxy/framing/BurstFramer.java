@@ -4,6 +4,8 @@ import dev.effectcert.proxy.message.Protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Frames an unknown protocol: a request is pending from the first client byte after the last server byte. */
@@ -14,6 +16,10 @@ final class BurstFramer implements Framer {
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
     private final @Nullable UnframedExchanges exchanges;
+    /** The values of {@code fromClient} whose latest read ended within a line. */
+    private final Set<Boolean> directionsInLine = new HashSet<>();
+
+    private boolean hasJsonLines;
 
     BurstFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
@@ -52,7 +58,14 @@ final class BurstFramer implements Framer {
         }
         ByteBuf remaining = data.slice();
         while (remaining.isReadable()) {
-            int lineBytes = remaining.getByte(remaining.readerIndex()) == '{' ? remaining.bytesBefore((byte) '\n') : -1;
+            boolean isJson = directionsInLine.remove(fromClient) || remaining.getByte(remaining.readerIndex()) == '{';
+            int lineBytes = isJson ? remaining.bytesBefore((byte) '\n') : -1;
+            if (isJson && lineBytes < 0 && hasJsonLines) {
+                directionsInLine.add(fromClient);
+                return;
+            }
+            // Binary data can begin with a brace and contain a newline, but rarely has a closing brace before it.
+            hasJsonLines |= lineBytes > 0 && remaining.getByte(remaining.readerIndex() + lineBytes - 1) == '}';
             remaining.skipBytes(lineBytes < 0 ? remaining.readableBytes() : lineBytes + 1);
             splitter.getSegmenter(fromClient)
                     .endMessage(remaining.readableBytes(), content -> exchanges.labelMessage(fromClient, content));
