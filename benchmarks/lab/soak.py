@@ -24,8 +24,9 @@ START_S = time.monotonic()
 CONFIG_FILE = WORK_DIRECTORY / "lab.yaml"
 CREDENTIALS = WORK_DIRECTORY / "credentials"
 SEEDS = itertools.count(1)
+# The closing brace leaves out the variants that need an experiment.
 EXPECTATIONS = re.findall(
-    r'engine: "?([\w:-]+)"?, outcome: (\w+)(?:, requirement: ([\w-]+), reason: ([\w-]+))?',
+    r'engine: "?([\w:-]+)"?, outcome: (\w+)(?:, requirement: ([\w-]+), reason: ([\w-]+))?}',
     (HOME / "engines/variants/selftest/expectations.yaml").read_text(),
 )
 

@@ -48,6 +48,14 @@ engines:
   - {engine: "reference:close-taken-for-ack", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/close-taken-for-ack.json}
   - {engine: "reference:exhausted-retries-skipped", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/exhausted-retries-skipped.json}
   - {engine: "reference:branch-error-ignored", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/branch-error-ignored.json}
+  - {engine: "reference:refused-resend-rerun", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/refused-resend-rerun.json}
+  - {engine: "reference:refused-resend-dropped", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/refused-resend-dropped.json}
+  - {engine: "reference:uncommitted-retry-id", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/uncommitted-retry-id.json}
+  - {engine: "reference:check-then-commit", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/check-then-commit.json}
+  - {engine: "reference:slow-commit-new-id", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/slow-commit-new-id.json}
+  - {engine: "reference:truncated-history", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/truncated-history.json}
+  - {engine: "reference:unseparated-logical-id", outcome: fail, requirement: stable-identity, reason: shared-logical-id, experiment: experiments/unseparated-logical-id.json}
+  - {engine: "reference:expired-outbox", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/expired-outbox.json}
   - {engine: "reference:recovery-without-payload", outcome: blocked, requirement: delivery-works, reason: payload-altered}
   - {engine: "reference:no-delivery", outcome: blocked, requirement: delivery-works, reason: nothing-delivered}
   - {engine: "reference:no-probe", outcome: blocked, requirement: race-proven, reason: claim-not-probed}

@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -213,6 +214,27 @@ class OfflineCommandsTest {
     @Test
     void shouldFindNoChangeBetweenRunAndItself() {
         assertThat(runCommand(0, "compare", directory.toString())).contains("Requirements: 0 changed");
+    }
+
+    @Test
+    void shouldExplainFindingWithItsCitedRecordsAndLogLines() throws IOException {
+        RunDescription run = RunOutput.openEvidence(directory).getRun();
+        List<EvidenceRecord> records = IntStream.range(0, 2)
+                .mapToObj(host -> new EvidenceRecord(
+                        new RecordId(0, host),
+                        host,
+                        new Attempt(5, new Sender(host, 1), "step-5", "D" + host, "E" + host, "P")))
+                .toList();
+        signVerdict(Judge.judgeEvidence(BundleWriter.writeRecords(
+                        directory.resolve("evidence"), run, Map.of(new StreamId(0, 0, 0), records)))
+                .encodeJson());
+        Files.writeString(
+                Files.createDirectory(directory.resolve("logs")).resolve("host-1.log"),
+                "claimed step-4\nclaimed step-5\n");
+
+        assertThat(runCommand(0, "explain", "F1"))
+                .contains("0:1 *", "Likely cause", "logs/host-1.log: claimed step-5")
+                .doesNotContain("step-4");
     }
 
     private void signVerdict(byte[] json) throws IOException {

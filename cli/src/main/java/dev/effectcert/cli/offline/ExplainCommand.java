@@ -47,11 +47,8 @@ public final class ExplainCommand implements Callable<Integer> {
             return explainStep(Integer.parseInt(target));
         }
         StoredRun run = new StoredRun(outputDirectory);
-        return printText(
-                run.getEvidence(),
-                run.findFinding(target)
-                        .map(finding -> explainFinding(run, finding))
-                        .orElseGet(() -> explainExperiment(run)));
+        Finding finding = run.findFinding(target).orElse(null);
+        return printText(run.getEvidence(), finding == null ? explainExperiment(run) : explainFinding(run, finding));
     }
 
     private int explainStep(int step) throws IOException {
@@ -70,7 +67,7 @@ public final class ExplainCommand implements Callable<Integer> {
                         + formatEvents(StepDescriber.describeHistory(plan, history), Set.of()));
     }
 
-    private String explainFinding(StoredRun run, Finding finding) {
+    private String explainFinding(StoredRun run, Finding finding) throws IOException {
         FindingHistory history =
                 FindingHistory.loadHistory(run.getEvidence(), run.getCells().cells(), finding);
         String experiment = finding.experiment() == null
@@ -86,7 +83,8 @@ public final class ExplainCommand implements Callable<Integer> {
                 + (history.events().isEmpty()
                         ? "Cited records: " + finding.records() + "\n"
                         : "\n" + history.plannedStep() + " The finding cites the records with a *.\n\n"
-                                + formatEvents(history.events(), Set.copyOf(finding.records())));
+                                + formatEvents(history.events(), Set.copyOf(finding.records())))
+                + LogExcerpt.formatLines(outputDirectory, history);
     }
 
     private String explainExperiment(StoredRun run) {

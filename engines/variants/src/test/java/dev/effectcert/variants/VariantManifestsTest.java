@@ -48,9 +48,7 @@ class VariantManifestsTest {
         listVariants().stream()
                 .filter(name -> !name.equals("late-redelivery-4m"))
                 .forEach(name -> expected.add("reference:" + name));
-        assertThat(Stream.of("expectations.yaml", "thorough.yaml")
-                        .flatMap(name ->
-                                YamlFiles.readTree(Path.of("selftest", name)).findValuesAsText("engine").stream()))
+        assertThat(YamlFiles.readTree(Path.of("selftest/expectations.yaml")).findValuesAsText("engine"))
                 .containsExactlyInAnyOrderElementsOf(expected);
     }
 
