@@ -10,9 +10,13 @@ import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.report.text.RunCommands;
+import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Status;
+import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +58,16 @@ public final class ReplayCommand implements Callable<Integer> {
             description = "A new or empty directory for the results. Default: under runs/.")
     Path outputDirectory = OutputDirectories.DEFAULT_PARENT.resolve("replay-" + RunIds.generateId());
 
+    private final List<Verdict> verdicts = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         StoredRun stored = new StoredRun(runDirectory);
         RunDescription run = stored.getEvidence().getRun();
-        ReplaySelection selection = stored.findFinding(target)
-                .map(finding -> ReplaySelection.selectForFinding(finding, stored))
-                .orElseGet(() ->
-                        new ReplaySelection(List.of(stored.getExperiment(target).experiment()), ""));
+        Finding finding = stored.findFinding(target).orElse(null);
+        ReplaySelection selection = finding == null
+                ? new ReplaySelection(List.of(stored.getExperiment(target).experiment()), "")
+                : ReplaySelection.selectForFinding(finding, stored);
         stored.getEvidence().reportDefects();
         printText(selection.explanation());
         String engine = requestedEngine != null ? requestedEngine : LocalRun.readEngine(runDirectory);
@@ -71,20 +77,42 @@ public final class ReplayCommand implements Callable<Integer> {
         }
 
         ExperimentReplay replay = new ExperimentReplay(engine, run.profile(), run.seed());
-        int exitCode = ExitCodes.PASS;
-        Path directory = outputDirectory;
-        for (Experiment experiment : selection.experiments()) {
+        if (replayUntilFailure(replay, selection.experiments(), run)) {
+            return ExitCodes.FAIL;
+        }
+        int exitCode = verdicts.stream()
+                .mapToInt(verdict -> verdict.outcome().getExitCode())
+                .max()
+                .orElseThrow();
+        // With another build, the violation of another experiment could be a defect that was not meant to be fixed.
+        if (finding != null
+                && finding.reason().getStatus() == Status.UNMET
+                && verdicts.getLast().buildDigest().equals(run.buildDigest())) {
             printText(
-                    "Replaying experiment %s. %s\n".formatted(experiment.computeId(), experiment.describeExperiment()));
-            RunResult result = replay.runExperiment(experiment, directory);
-            printText(ReplaySummary.formatSummary(result, run.buildDigest(), directory));
-            if (result.verdict().outcome() == Outcome.FAIL) {
+                    "%s did not recur with the same build, so it depends on timing and this replay cannot confirm a fix.\n"
+                            .formatted(finding.id()));
+            if (replayUntilFailure(replay, selection.listAlternatives(finding, stored.getCells()), run)) {
                 return ExitCodes.FAIL;
             }
-            exitCode = Math.max(exitCode, result.verdict().outcome().getExitCode());
-            directory = outputDirectory.resolve("unshrunk");
         }
         return exitCode;
+    }
+
+    /** Returns whether one of {@code experiments} failed. */
+    private boolean replayUntilFailure(ExperimentReplay replay, List<Experiment> experiments, RunDescription run)
+            throws IOException, InterruptedException {
+        for (Experiment experiment : experiments) {
+            printText(
+                    "Replaying experiment %s. %s\n".formatted(experiment.computeId(), experiment.describeExperiment()));
+            Path directory = verdicts.isEmpty() ? outputDirectory : outputDirectory.resolve(experiment.computeId());
+            RunResult result = replay.runExperiment(experiment, directory);
+            verdicts.add(result.verdict());
+            printText(ReplaySummary.formatSummary(result, run.buildDigest(), directory));
+            if (result.verdict().outcome() == Outcome.FAIL) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static void printText(String text) {

@@ -1,10 +1,18 @@
 package dev.effectcert.cli.replay;
 
 import dev.effectcert.cli.offline.StoredRun;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.experiment.ExperimentResult;
 import dev.effectcert.verdict.experiment.ExperimentShrinker;
+import dev.effectcert.verdict.experiment.JudgedCells;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The experiments that reproduce a finding.
@@ -13,6 +21,26 @@ import java.util.List;
  * @param explanation whole lines that say why these were chosen
  */
 record ReplaySelection(List<Experiment> experiments, String explanation) {
+    private static final int MAX_ALTERNATIVES = 3;
+
+    /** Lists experiments with the reason of {@code finding} and other actions. Actions that failed most often come first. */
+    List<Experiment> listAlternatives(Finding finding, JudgedCells cells) {
+        Map<List<ActionKind>, List<Experiment>> failuresByActions = cells.experiments().values().stream()
+                .filter(result -> result.hasReason(finding.reason()))
+                .map(ExperimentResult::experiment)
+                .collect(Collectors.groupingBy(ReplaySelection::listActions, LinkedHashMap::new, Collectors.toList()));
+        experiments.forEach(experiment -> failuresByActions.remove(listActions(experiment)));
+        return failuresByActions.values().stream()
+                .sorted(Comparator.comparingInt(failures -> -failures.size()))
+                .limit(MAX_ALTERNATIVES)
+                .map(List::getFirst)
+                .toList();
+    }
+
+    private static List<ActionKind> listActions(Experiment experiment) {
+        return experiment.injections().stream().map(Injection::action).toList();
+    }
+
     static ReplaySelection selectForFinding(Finding finding, StoredRun run) {
         Experiment original = run.getVerdict().findExperiment(finding).orElse(null);
         // This needs no evidence, whose cells take seconds to judge.
