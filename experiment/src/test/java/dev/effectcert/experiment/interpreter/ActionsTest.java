@@ -116,10 +116,11 @@ class ActionsTest {
     }
 
     @Test
-    void shouldRepeatDispatchOnlyUntilStepRuns() {
+    void shouldRepeatDispatchUntilSecondStepRuns() {
         FakeCell cell = new FakeCell(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE));
+        cell.enterGate(0, 0);
         cell.advanceClock(600);
-        cell.enterGate(1, 0);
+        cell.enterGate(1, 1);
         cell.advanceClock(2000);
 
         assertThat(cell.calls).containsExactly("submit 0 to 0", "dispatch 0 to 0", "dispatch 0 to 1");

@@ -49,13 +49,13 @@ public final class TestedWorkflow {
         return declaration;
     }
 
-    /** Sends the start request, or repeats one that failed. A dispatch can lose, so it is repeated until a step runs. */
+    /** Sends the start request, or repeats one that failed. Step 0 may need a dispatch to recover, so those go on until step 1 runs. */
     public void advanceSubmission(Duration dispatchInterval) {
         if (submission == null) {
             submission = new Submission(cell, FIRST_HOST, host -> cell.submitWorkflow(declaration, host));
         }
         submission.retryIfFailed();
-        if (dispatch != null && enteredSteps.isEmpty() && stepsWithEffect.isEmpty()) {
+        if (dispatch != null && enteredSteps.length() <= 1 && stepsWithEffect.length() <= 1 && !isCompleted()) {
             dispatch.repeatAfter(dispatchInterval);
         } else if (dispatch == null && awaitsDispatch && isAccepted()) {
             dispatch = new Submission(cell, FIRST_HOST, host -> cell.dispatchWorkflow(declaration, host));
