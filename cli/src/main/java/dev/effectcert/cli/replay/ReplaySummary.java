@@ -7,6 +7,8 @@ import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.text.FindingHistory;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,9 +31,14 @@ final class ReplaySummary {
                     FindingHistory.loadHistory(evidence, CellEvidence.readCells(evidence), finding.get());
             text.append(history.formatSummary().indent(2));
         }
+        boolean isSameBuild = verdict.buildDigest().equals(originalBuildDigest);
+        if (!isSameBuild && verdict.getResult(Requirement.SINGLE_EFFECT).reason() == Reason.EXPERIMENT_NOT_LANDED) {
+            text.append(
+                    "If this build no longer sends the request of that point, test it with run --profile thorough.\n");
+        }
         return text.append("%s build, %s. Report: %s\n"
                         .formatted(
-                                verdict.buildDigest().equals(originalBuildDigest) ? "The same" : "A different",
+                                isSameBuild ? "The same" : "A different",
                                 TerminalText.formatSeconds(verdict.timings().totalMs()),
                                 outputDirectory.resolve("report.html")))
                 .toString();

@@ -49,7 +49,7 @@ public record CoverageMap(String title, List<String> actions, List<Row> rows, in
         };
     }
 
-    /** Leaves out the optional experiments that show nothing. */
+    /** Lists the worst and largest maps first. Leaves out the optional experiments that show nothing. */
     static List<CoverageMap> createMaps(Collection<ExperimentResult> results) {
         return results.stream()
                 .filter(result -> !result.experiment().injections().isEmpty())
@@ -59,6 +59,7 @@ public record CoverageMap(String title, List<String> actions, List<Row> rows, in
                 .entrySet()
                 .stream()
                 .map(group -> createMap(group.getKey(), group.getValue()))
+                .sorted(Comparator.comparing(CoverageMap::worstGrade).thenComparingInt(map -> -map.experimentCount()))
                 .toList();
     }
 
