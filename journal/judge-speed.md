@@ -190,3 +190,22 @@ measurable gain.
 | Streams are hashed while the plan is created | 0.88 (0.79-1.62) | 7 | 0.12 |
 
 The third start-up change, training the shared AOT cache on these commands, was replaced by their [own cache](#explain-in-075-s).
+
+## After the search for losses
+
+Version 0.2.0 took 10.1 and 11.7 s for a million repeats on a busy machine, and 37 s for one real `effectively-once` run of 20,000,000 effects. Three things changed:
+
+- An unjustified step ran five searches, and each rebuilt its ownerships. It now runs two, or builds its ownerships once if nothing touched its executors.
+- Gated steps had a pass of their own. The first pass now keeps their records, with the sample for detection power.
+- A host's waits were streamed from a view of a `TreeMap`, which counts the view first, so each query walked all later waits of that host.
+  Generated evidence has no waits, so the gain of this change was not measured.
+
+The changes were not timed alone. Warm seconds, median (range) of three
+alternating runs on an idle 32-core virtual machine, whose processors waited 1 to 9 s for the hypervisor in each run of about 600 processor seconds:
+
+| `bench judge --effectively-once` | 0.1.0 (`20fc6ea`) | Now |
+|---|---|---|
+| 20,000,000 effects, 10,000 repeats | 3.9 (3.7-4.1) | 4.5 (4.0-4.6) |
+| 2,000,000 steps, 1,000,000 repeats | 3.0 (2.9-3.1) | 4.5 (4.2-4.8) |
+
+So the judge is still 16% and 53% slower than 0.1.0. The real run of 20,000,000 effects was not repeated.
