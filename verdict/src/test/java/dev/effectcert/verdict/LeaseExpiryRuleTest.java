@@ -165,6 +165,18 @@ class LeaseExpiryRuleTest {
     }
 
     @Test
+    void shouldCountAnEarlierPauseThatPostponedTheLastRenewal() {
+        var script = scriptStep()
+                .sendNeighbor(-1, A, 0)
+                .injectFault(PAUSE, A, -17, 3000)
+                .sendEffect(B, "second", 1850)
+                .sendEffect(A, "first", 3005);
+        script.assertRepeat(UNDETERMINED_REPEAT);
+        script.stallHost(A, -700, -450).assertRepeat(UNDETERMINED_REPEAT);
+        script.injectFault(PAUSE, A, -700, -450).assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @Test
     void shouldBlockIfOnlyAStatusRequestShowsASlowStore() {
         scriptRepeat(2500).addEvent(2400, new StatusDelayed(A, 2_000_000_000)).assertRepeat(UNDETERMINED_REPEAT);
     }

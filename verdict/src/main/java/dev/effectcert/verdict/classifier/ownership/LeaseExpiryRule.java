@@ -36,7 +36,12 @@ final class LeaseExpiryRule implements LossRule {
                 (hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION) && !handover.continuesWorkflow();
         long ownClaimNs =
                 Math.max(handover.owner().dependencyNs().orElse(claimNs), blocksClaim ? period.maxNs() : claimNs);
-        long expiryNs = Math.min(claimNs + takeoverNs, Math.max(period.minNs() + takeoverNs, ownClaimNs));
+        // An earlier hold can have postponed the last renewal by its own length.
+        long postponementNs = new TimeRange(period.minNs() - takeoverNs / 2, period.minNs())
+                .measureOverlapNs(TimeRange.mergeRanges(
+                        handover.owner().streamHolds().map(Disturbance::period).toList()));
+        long expiryNs =
+                Math.min(claimNs + takeoverNs, Math.max(period.minNs() + takeoverNs - postponementNs, ownClaimNs));
         // A healthy owner renews its lease before half of it is used.
         return handover.createLoss(
                 expiryNs < claimNs + takeoverNs ? AGED_TYPE : TYPE,
