@@ -35,6 +35,9 @@ shares of proof, the third certainty and the guesses about outboxes are gone. Th
 - A hold that ended before a step was claimable was taken to explain nothing. A correct engine with host leases was blocked on its first run: after
   a partition, its owner ran seven more steps before another host noticed the expired lease. The claim is the workflow's, and it preceded the hold.
   The first form of that rule also excused a displaced owner that ran on beside its successor, so no other host may have sent the previous step.
+- That rule does not clear the run that prompted it. Two of its seven steps belong to workflows that the host claimed after the healing. A partition of replies
+  had let one renewal through, so the lease ended 0.3 s after the healing. The records equal those of a broken claim, so the judge cannot excuse
+  them. One-way partitions of two `takeoverTimeout`s would end such a lease in time.
 - Every winning claim counted as held by the harness. The new oracle found four histories in 40,000 where a claim that was merely slow explained a repeat.
 - Held polls counted as a hold on the rivals' leases, which explained the duplicate that the experiment was built to provoke. A host that first sees the
   workflow when its poll is released had nothing to lose.
