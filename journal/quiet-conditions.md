@@ -17,7 +17,7 @@ Power is the percentage of synthetic duplicates that fail: concurrent, after a t
 |---|---|---|---|---|---|---|
 | 8 cores | No pacing | 2 | 52,000 | 77–79, 35–42, 21–27 | 14,900–15,300 | 130–134 |
 | | 100 ms, the recording threshold | 4 | 1,800–6,900 | 99, 96–97, 93–95 | 9,200–11,100 | 179–218 |
-| | **50 ms** | 5 | 600–1,000 in four | 99.8, 99.6, 99.5 or more | 3,900–6,600 | 303–514 |
+| | **50 ms** | 5 | 600–1,000 | 99.8, 99.6, 99.5 or more | 3,900–6,600 | 303–514 |
 | Lab | 100 ms | 4 | 3,200–10,700 | 99, 84–93, 70–88 | 25,500–29,000 | 69–78 |
 | | **50 ms** | 2 | 170–640 | 99, 98, 97–98 | 20,200–24,700 | 81–99 |
 | | 33 ms | 1 | 300 | 99, 98, 98 | 14,500 | 138 |
@@ -27,6 +27,8 @@ The first guess was the recording threshold. But if 5% of requests reach it, nea
 second or two. Half of it is the loosest target tried that gives 95% on the lab, where it costs about 15 s. On 8 cores it costs about
 170 s for five points of power: there the run queue, not the load, sets the tail, and the rate is that of a limit near its minimum. A second
 target for small machines would be one more threshold, so there is none. Pacing was not measured on one idle 32-core machine.
+
+`quick` on 2 busy cores spends 18 and 20 s in its load, against 10 and 16 s unpaced. Its power after completion is 92 to 95%, against 55 to 58%.
 
 The signal is the latency of the harness's own start and status requests. Alternatives, not built:
 
@@ -53,7 +55,7 @@ repeats as well. None was in the load. 200 cold JVMs stalled the agent for 4.6 s
 
 | Hold | Before | Now |
 |---|---|---|
-| Fault under load | A half, one, or one and a half leases | An eighth of the smaller timeout, or 1.5 times the larger |
+| Fault under load | A half, one, or one and a half leases | An eighth of the smaller timeout, or twice the larger |
 | The stale owner's successor waits for its ack | Half of `ackTimeout`, plus a health check | A quarter |
 | A staged pause or partition that ends at completion | Often just below or above `takeoverTimeout` | At least the settle time beyond it |
 | The recorded end of a pause or partition | After the next health check | When it is reverted |
@@ -61,3 +63,6 @@ repeats as well. None was in the load. 200 cold JVMs stalled the agent for 4.6 s
 The last row was a hole that no case showed: a slow health endpoint lengthened a fact. The stale owner's pause stays ambiguous,
 because extending it would hold its successor's ack. The scenarios of `quick` took 14.0, 14.1 and 14.7 s, against 13.6, 13.8 and 14.0 s for
 version 0.2.0, on a busy machine. Its load took 4.8 to 6.7 s, against 5.4 to 5.8 s.
+
+Long load faults first lasted 1.5 times the timeout, as in every run of this page. A partition of replies then let one renewal of a host's lease through,
+and that lease expired 0.3 s after the healing, which blocked a correct engine.

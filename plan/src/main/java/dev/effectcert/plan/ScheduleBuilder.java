@@ -55,11 +55,12 @@ public final class ScheduleBuilder {
 
     /** A fault that ended near a timeout would leave it open whether that timeout had expired. */
     private static List<Duration> listLoadFaultDurations(Timings timings) {
-        Duration overrunTime = Plan.computeOverrunTime(timings);
+        // A partition of replies lets one more renewal through, whose lease must also expire within the fault.
+        Duration longDuration = Collections.max(Plan.listTimeouts(timings)).multipliedBy(2);
         return List.of(
                 Collections.min(Plan.listTimeouts(timings)).dividedBy(SHORT_FAULTS_PER_TIMEOUT),
-                overrunTime,
-                overrunTime);
+                longDuration,
+                longDuration);
     }
 
     public Schedule buildSchedule(ScenarioPlanner scenarioPlanner, List<Duration> loadFaultDurations) {

@@ -30,6 +30,6 @@ class ScenarioCatalogTest {
     void shouldEndEachLoadFaultFarBelowOrAfterBothTimeouts() {
         assertThat(PlanTest.createPlan(1, "certification").getFaults())
                 .extracting(Fault::holdMs)
-                .containsOnly(0L, 125L, 3000L);
+                .containsOnly(0L, 125L, 4000L);
     }
 }
