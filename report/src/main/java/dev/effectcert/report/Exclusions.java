@@ -42,6 +42,10 @@ final class Exclusions {
             exclusions.add(Formats.formatQuantity(experiments.optionalNotLanded(), "optional experiment")
                     + " that did not land.");
         }
+        if (experiments != null && experiments.failedTraces() > 0) {
+            exclusions.add("The experiments that %s would have given."
+                    .formatted(Formats.formatQuantity(experiments.failedTraces(), "failed trace")));
+        }
         if (experiments != null && experiments.droppedAgents() > 0) {
             exclusions.add("Late attempts in the cells of %s, whose experiments ran again elsewhere."
                     .formatted(Formats.formatQuantity(experiments.droppedAgents(), "lost agent")));

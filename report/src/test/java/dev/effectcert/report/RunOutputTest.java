@@ -175,7 +175,7 @@ class RunOutputTest {
         var shares = new Verdict.DetectionPower.Shares(0.875, 0.125, 0);
         verdict.putPOJO("detectionPower", new Verdict.DetectionPower(shares, shares, shares));
         verdict.withObject("coverage")
-                .putPOJO("experiments", new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, true, true));
+                .putPOJO("experiments", new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, 0, true, true));
 
         RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);
 

@@ -39,6 +39,7 @@ public record Coverage(
      *
      * @param required those that a pass needs to land or to be inapplicable: the single faults
      * @param optionalLanded the others that landed, such as sampled pairs of faults
+     * @param failedTraces the workflows and faults that could not be traced, and so gave no experiments
      * @param droppedAgents those that were lost, and whose experiments the others ran again
      * @param discardedAttempts the attempts that did not land, whether or not a later one did
      * @param workflowHidden whether no message of a traced workflow contained its id
@@ -51,6 +52,7 @@ public record Coverage(
             int requiredInapplicable,
             int optionalLanded,
             int optionalNotLanded,
+            int failedTraces,
             int droppedAgents,
             int discardedAttempts,
             boolean workflowHidden,

@@ -5,6 +5,8 @@ import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
@@ -68,6 +70,24 @@ class DroppedAgentTest {
         startSingle(survivors.getFirst()).endExperiment();
 
         assertThat(judgeOutcome()).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldNotPassIfStoredDuplicateLacksItsDeclaration() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        startSingle(lostCell).sendEffect(B, "second").endExperiment();
+        survivors.forEach(DroppedAgentTest::takeOverShare);
+        startSingle(survivors.getFirst()).endExperiment();
+        MemoryEvidence evidence = history.toEvidence();
+        long lossNs = History.readClockNs(LOST_AGENT, 5000);
+        evidence.streams()
+                .values()
+                .forEach(records -> records.removeIf(record -> record.id().agent() == LOST_AGENT
+                        && (record.timeNs() > lossNs
+                                || (record.event() instanceof InCell envelope
+                                        && envelope.event() instanceof WorkflowDeclared))));
+
+        assertThat(Judge.judgeEvidence(evidence).outcome()).isNotEqualTo(Outcome.PASS);
     }
 
     private void startRun(Guarantee guarantee) {

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
@@ -47,7 +48,7 @@ class ExperimentJudgeTest {
         assertThat(history.judgeReasons()).isEmpty();
         assertThat(verdict.counts().experiments()).isOne();
         assertThat(verdict.coverage().experiments())
-                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, 0, false, false));
+                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, 0, 0, false, false));
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
     }
 
@@ -262,6 +263,26 @@ class ExperimentJudgeTest {
                 .endExperiment();
 
         assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_DISTURBED);
+    }
+
+    @Test
+    void shouldNotPassIfTheLabDisturbedEveryTraceOfFault() {
+        startSingle().endExperiment().advanceTime(1000);
+        Experiment crash = CellScript.createExperiment(ActionKind.CRASH_HOST);
+        cell.addEvents(new TracesPlanned(List.of(crash)));
+        for (int attempt = 0; attempt < 3; attempt++) {
+            cell.addAgentEvents(new AgentStalled(STALL_NS)).addEvents(new TraceFailed(crash, "no gate entry"));
+        }
+
+        assertThat(history.judgeRun().outcome()).isNotEqualTo(Outcome.PASS);
+    }
+
+    @Test
+    void shouldNotPassIfPlannedOptionalExperimentNeverStarted() {
+        startSingle().endExperiment();
+        cell.addEvents(new ExperimentsPlanned(List.of(CellScript.createExperiment(ActionKind.HOLD_STEP)), false));
+
+        assertThat(history.judgeRun().outcome()).isNotEqualTo(Outcome.PASS);
     }
 
     private CellScript startSingle() {

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Fault;
@@ -107,7 +108,10 @@ public final class CheckerSuite {
 
     private void checkCells(EvidenceSource source) {
         // If this fails, the main deployment can still prove a violation.
-        results.runCheck(Requirement.SINGLE_EFFECT, _ -> cells = ExperimentJudge.judgeCells(source));
+        results.runCheck(Requirement.SINGLE_EFFECT, findings -> {
+            cells = ExperimentJudge.judgeCells(source);
+            cells.findUnjudgedAttempt(history.log().listEvents(InCell.class)).ifPresent(findings);
+        });
         Predicate<Finding> isValid = createQuietFilter();
         cells.findings().stream()
                 .filter(row -> isValid.test(row.finding()))

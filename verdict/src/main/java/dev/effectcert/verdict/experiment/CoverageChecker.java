@@ -20,6 +20,7 @@ import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +50,10 @@ final class CoverageChecker {
     Map<Experiment, Boolean> getPlannedExperiments() {
         Map<Experiment, Boolean> planned = new HashMap<>();
         for (Recorded<ExperimentsPlanned> record : listEvents(ExperimentsPlanned.class)) {
+            // The agent that takes over a fault samples its pairs from a trace of its own.
+            if (!record.event().required() && isDropped(record.getAgent())) {
+                continue;
+            }
             record.event()
                     .experiments()
                     .forEach(experiment ->
@@ -65,7 +70,7 @@ final class CoverageChecker {
                 listEvents(CellStopped.class).stream().findFirst();
         List<Finding> missingTraces = new ArrayList<>();
         if (run.replay() == null) {
-            checkTraces(stop, missingTraces::add);
+            checkTraces(results, stop, missingTraces::add);
         }
         missingTraces.forEach(findings);
         if (missingTraces.isEmpty() && results.stream().noneMatch(ExperimentResult::isRequired)) {
@@ -73,18 +78,18 @@ final class CoverageChecker {
         }
         for (ExperimentResult result : results) {
             // The engine need not reach the points of an optional experiment, but the lab must not prevent it.
-            if (result.isRequired() ? !result.isCovered() : result.isAlwaysDisturbed()) {
+            if (result.isRequired() ? !result.isCovered() : result.lacksUndisturbedAttempt()) {
                 findings.accept(describeMiss(result, stop).withExperiment(result.id()));
             }
         }
     }
 
-    private void checkTraces(Optional<Recorded<CellStopped>> stop, Consumer<Finding> findings) {
+    private void checkTraces(
+            Collection<ExperimentResult> results, Optional<Recorded<CellStopped>> stop, Consumer<Finding> findings) {
         List<Recorded<TracesPlanned>> plans = listEvents(TracesPlanned.class).stream()
                 .filter(plan -> !isDropped(plan.getAgent()) && followsEveryDrop(plan))
                 .toList();
         List<Recorded<WorkflowTraced>> traces = listEvents(WorkflowTraced.class);
-        List<Recorded<TraceFailed>> failures = listEvents(TraceFailed.class);
         Set<Integer> planningAgents = plans.stream().map(Recorded::getAgent).collect(Collectors.toSet());
         for (int agent = 0; agent < run.agentCount(); agent++) {
             if (!planningAgents.contains(agent) && !isDropped(agent)) {
@@ -93,25 +98,48 @@ final class CoverageChecker {
         }
         for (Recorded<TracesPlanned> plan : plans) {
             for (Experiment base : plan.event().bases()) {
-                if (base.injections().isEmpty()
-                        && traces.stream()
-                                .noneMatch(trace -> trace.getAgent() == plan.getAgent()
-                                        && trace.event().trace().base().equals(base))) {
-                    String message = "Agent %s has no trace of %s"
-                            .formatted(plan.getAgent(), base.workflow().describeShape());
-                    findings.accept(failures.stream()
-                            .filter(failure -> failure.event().base().equals(base))
-                            .findFirst()
-                            .map(failure -> Finding.createForRun(
-                                    Reason.EXPERIMENT_NOT_LANDED,
-                                    message + ": "
-                                            + Messages.abbreviateText(
-                                                    failure.event().cause()),
-                                    failure.id()))
-                            .orElseGet(() -> describeOmission(message + ".", stop)));
+                if (traces.stream()
+                        .noneMatch(trace -> trace.getAgent() == plan.getAgent()
+                                && trace.event().trace().base().equals(base))) {
+                    checkMissingTrace(plan.getAgent(), base, results, stop).ifPresent(findings);
                 }
             }
         }
+    }
+
+    /** A fault whose undisturbed runs gave no trace only costs its pairs, which the certificate states. */
+    private Optional<Finding> checkMissingTrace(
+            int agent, Experiment base, Collection<ExperimentResult> results, Optional<Recorded<CellStopped>> stop) {
+        String message = "Agent %s lacks a trace. %s".formatted(agent, base.describeExperiment());
+        Recorded<TraceFailed> failure = listEvents(TraceFailed.class).stream()
+                .filter(record -> record.event().base().equals(base))
+                .findFirst()
+                .orElse(null);
+        if (failure == null) {
+            return Optional.of(describeOmission(message, stop));
+        }
+        List<ExperimentAttempt.Status> statuses = results.stream()
+                .filter(result -> result.experiment().equals(base))
+                .flatMap(result -> result.attempts().stream())
+                .map(entry -> entry.attempt().status())
+                .toList();
+        boolean isDisturbed = statuses.contains(ExperimentAttempt.Status.LAB_NOISE);
+        if (!base.injections().isEmpty() && !statuses.isEmpty() && !isDisturbed) {
+            return Optional.empty();
+        }
+        return Optional.of(Finding.createForRun(
+                isDisturbed ? Reason.EXPERIMENT_DISTURBED : Reason.EXPERIMENT_NOT_LANDED,
+                message + " Cause: " + Messages.abbreviateText(failure.event().cause()),
+                failure.id()));
+    }
+
+    private int countFailedTraces() {
+        Set<Experiment> bases = listEvents(TraceFailed.class).stream()
+                .map(failure -> failure.event().base())
+                .collect(Collectors.toCollection(HashSet::new));
+        listEvents(WorkflowTraced.class)
+                .forEach(trace -> bases.remove(trace.event().trace().base()));
+        return bases.size();
     }
 
     /** An earlier plan lacks the experiments that its agent took over. */
@@ -172,6 +200,7 @@ final class CoverageChecker {
                 counter.applyAsInt(result -> result.isRequired() && result.isCovered() && !result.hasLanded()),
                 counter.applyAsInt(result -> !result.isRequired() && result.hasLanded()),
                 counter.applyAsInt(result -> !result.isRequired() && !result.isCovered()),
+                countFailedTraces(),
                 (int) drops.stream().map(Recorded::event).distinct().count(),
                 (int) results.stream()
                         .flatMap(result -> result.attempts().stream())

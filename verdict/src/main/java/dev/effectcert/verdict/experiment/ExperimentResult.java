@@ -55,9 +55,8 @@ public record ExperimentResult(
         return attempts.stream().anyMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED);
     }
 
-    boolean isAlwaysDisturbed() {
-        return !attempts.isEmpty()
-                && attempts.stream().allMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LAB_NOISE);
+    boolean lacksUndisturbedAttempt() {
+        return attempts.stream().allMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LAB_NOISE);
     }
 
     /** Returns whether an attempt landed, or showed that the action has nothing to act on. */
