@@ -9,6 +9,8 @@ import dev.effectcert.experiment.cell.CellPool.Job;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -153,7 +155,7 @@ final class ExperimentScheduler {
     }
 
     private boolean isSampled(Experiment experiment) {
-        return new SplittableRandom(run.seed() + HexFormat.fromHexDigitsToLong(experiment.computeId())).nextInt(100)
+        return new SplittableRandom(run.seed() + computeDrawSeed(experiment)).nextInt(100)
                 < getSettings().samplePercent();
     }
 
@@ -161,13 +163,29 @@ final class ExperimentScheduler {
     private boolean isOwn(Experiment experiment) {
         // An agent with only cells is drawn twice as often, since it does not pause for the main deployment.
         int cellAgentCount = run.agentCount() - run.countHostAgents();
-        return new SplittableRandom(~HexFormat.fromHexDigitsToLong(experiment.computeId()))
+        return new SplittableRandom(~computeDrawSeed(experiment))
                         .ints(0, run.agentCount() + cellAgentCount)
                         .map(draw -> draw < run.agentCount() ? draw : draw - cellAgentCount)
                         .filter(candidate -> !droppedAgents.contains(candidate))
                         .findFirst()
                         .orElseThrow()
                 == agent;
+    }
+
+    /** Ignores the filters, because two agents can trace one point with different ones and must agree on its owner. */
+    private static long computeDrawSeed(Experiment experiment) {
+        List<Injection> injections = experiment.injections().stream()
+                .map(injection -> new Injection(
+                        new Point(
+                                injection.point().kind(),
+                                injection.point().step(),
+                                injection.point().shape(),
+                                Point.Filter.ANY),
+                        injection.action(),
+                        injection.release()))
+                .toList();
+        return HexFormat.fromHexDigitsToLong(
+                experiment.withInjections(injections).computeId());
     }
 
     private Profile.Experiments getSettings() {

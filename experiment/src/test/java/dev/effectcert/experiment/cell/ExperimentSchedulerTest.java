@@ -40,6 +40,7 @@ class ExperimentSchedulerTest {
         final List<Experiment> attempts = new ArrayList<>();
         Status status = Status.LANDED;
         boolean isTraceable = true;
+        List<Point> points = POINTS;
 
         @Override
         public void recordEvent(Event event) {
@@ -53,7 +54,7 @@ class ExperimentSchedulerTest {
         @Override
         public Optional<Trace> traceExperiment(Experiment base) {
             tracedBases.add(base);
-            return Optional.of(new Trace(base, POINTS, true, false)).filter(_ -> isTraceable);
+            return Optional.of(new Trace(base, points, true, false)).filter(_ -> isTraceable);
         }
 
         @Override
@@ -155,6 +156,24 @@ class ExperimentSchedulerTest {
         assertThat(runJobs(cell, createRun(1, experiment), 0)).containsExactly(experiment);
 
         assertThat(cell.tracedBases).isEmpty();
+    }
+
+    @Test
+    void shouldRunEverySingleFaultAtPointThatAgentsTracedWithDifferentFilters() {
+        ScriptedCell otherCell = new ScriptedCell();
+        otherCell.points = new ArrayList<>(POINTS);
+        otherCell.points.set(0, new Point(Point.Kind.REPLY, 0, "CLAIM ?", Point.Filter.HAS_ROWS));
+        List<Experiment> attempts = new ArrayList<>(runJobs(new ScriptedCell(), createRun(2, null), 0));
+        attempts.addAll(runJobs(otherCell, createRun(2, null), 1));
+
+        List<String> omitted = new ArrayList<>(runJobs(cell, createRun(1, null), 0).stream()
+                .filter(cell.isRequiredByExperiment::get)
+                .map(Experiment::describeExperiment)
+                .filter(description -> description.contains("CLAIM"))
+                .toList());
+        int requiredCount = omitted.size();
+        omitted.removeAll(attempts.stream().map(Experiment::describeExperiment).toList());
+        assertThat(omitted.size()).as("omitted of %s", requiredCount).isZero();
     }
 
     private static RunDescription createRun(int agentCount, @Nullable Experiment replay) {
