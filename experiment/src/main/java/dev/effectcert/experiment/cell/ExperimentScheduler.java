@@ -13,6 +13,7 @@ import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +43,12 @@ final class ExperimentScheduler {
     private final Set<Experiment> requiredExperiments = ConcurrentHashMap.newKeySet();
     private final Set<Experiment> optionalExperiments = ConcurrentHashMap.newKeySet();
     private final AtomicInteger finishedCount = new AtomicInteger();
+    private final Map<Experiment, LastAttempt> lastAttempts = new ConcurrentHashMap<>();
     private final AtomicInteger retryCount = new AtomicInteger();
     private final Map<Experiment, Trace> traces = new ConcurrentHashMap<>();
     private final Set<Integer> droppedAgents = ConcurrentHashMap.newKeySet();
+
+    private record LastAttempt(ExperimentCell cell, int number) {}
 
     ExperimentScheduler(RunDescription run, int agent) {
         this.run = run;
@@ -79,6 +83,24 @@ final class ExperimentScheduler {
         return droppedAgents.stream().sorted().toList();
     }
 
+    /** Lists the retries of finished experiments that a later record of a stall has discarded. No job may be running. */
+    List<Job<ExperimentCell>> listLateRetries() {
+        Map<ExperimentCell, List<ExperimentAttempt>> attemptsByCell = new HashMap<>();
+        List<Job<ExperimentCell>> jobs = new ArrayList<>();
+        lastAttempts.forEach((experiment, last) ->
+                attemptsByCell.computeIfAbsent(last.cell(), ExperimentCell::listAttempts).reversed().stream()
+                        .filter(attempt -> attempt.experiment().equals(experiment))
+                        .findFirst()
+                        .filter(attempt -> last.number() < getAttemptLimit(attempt))
+                        .ifPresent(_ -> {
+                            lastAttempts.remove(experiment);
+                            jobs.add(createExperimentJob(experiment, last.number() + 1));
+                        }));
+        retryCount.addAndGet(jobs.size());
+        finishedCount.addAndGet(-jobs.size());
+        return jobs;
+    }
+
     ExperimentProgress getProgress(int cellCount) {
         return new ExperimentProgress(
                 traces.size(),
@@ -91,6 +113,9 @@ final class ExperimentScheduler {
     private Job<ExperimentCell> createTraceJob(Experiment base, int remainingAttempts) {
         return cell -> {
             Optional<Trace> trace = cell.traceExperiment(base);
+            // The runs of a trace that have a fault are attempts too.
+            cell.listAttempts()
+                    .forEach(attempt -> lastAttempts.putIfAbsent(attempt.experiment(), new LastAttempt(cell, 1)));
             if (trace.isEmpty() && remainingAttempts > 1) {
                 retryCount.incrementAndGet();
                 return List.of(createTraceJob(base, remainingAttempts - 1));
@@ -131,6 +156,7 @@ final class ExperimentScheduler {
                 retryCount.incrementAndGet();
                 return List.of(createExperimentJob(experiment, attemptNumber + 1));
             }
+            lastAttempts.put(experiment, new LastAttempt(cell, attemptNumber));
             finishedCount.incrementAndGet();
             return List.of();
         };

@@ -60,6 +60,15 @@ public final class Experiments implements AutoCloseable {
         if (hasShareGrown.getAndSet(false)) {
             pool.runJobs(List.of(scheduler::planRun));
         }
+        while (!cells.isEmpty()) {
+            // A stall that began in the last experiment is recorded only once it has passed the threshold.
+            Waits.sleepFor(context.plan().getStallThreshold().multipliedBy(2));
+            List<CellPool.Job<ExperimentCell>> retries = scheduler.listLateRetries();
+            if (retries.isEmpty()) {
+                return;
+            }
+            pool.runJobs(retries);
+        }
     }
 
     /** Takes over a part of the experiments of {@code agent}, which the next {@link #finishExperiments} runs. Idempotent. */

@@ -88,11 +88,7 @@ final class ProcessCell implements Cell, AutoCloseable {
         return deployment;
     }
 
-    void clearRecords() {
-        records.clear();
-    }
-
-    /** Lists the cell's records since {@link #clearRecords}, with those of its agent's stalls and phases. */
+    /** Lists the cell's records so far, with those of its agent's stalls and phases. */
     List<EvidenceRecord> listRecords() {
         return List.copyOf(records);
     }

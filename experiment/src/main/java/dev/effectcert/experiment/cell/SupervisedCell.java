@@ -66,13 +66,16 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     @Override
     public Optional<ExperimentAttempt> runExperiment(Experiment experiment) {
         return callInCell(Optional.empty(), () -> {
-            cell.clearRecords();
             explorer.runExperiment(experiment);
             // A stall is recorded when it ends, so the status is derived last.
             cleanCell();
-            return Optional.of(ExperimentAttempt.listAttempts(cell.listRecords(), cell.getStallThreshold())
-                    .getLast());
+            return Optional.of(listAttempts().getLast());
         });
+    }
+
+    @Override
+    public List<ExperimentAttempt> listAttempts() {
+        return ExperimentAttempt.listAttempts(cell.listRecords(), cell.getStallThreshold());
     }
 
     @Override

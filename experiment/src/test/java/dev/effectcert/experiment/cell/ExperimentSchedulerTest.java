@@ -67,6 +67,13 @@ class ExperimentSchedulerTest {
         }
 
         @Override
+        public List<ExperimentAttempt> listAttempts() {
+            return attempts.stream()
+                    .map(experiment -> new ExperimentAttempt(experiment, status, "", List.of()))
+                    .toList();
+        }
+
+        @Override
         public boolean startCell() {
             return true;
         }
@@ -137,6 +144,18 @@ class ExperimentSchedulerTest {
         }
 
         assertThat(attempts).containsExactlyInAnyOrderElementsOf(runJobs(cell, createRun(1, null), 0));
+    }
+
+    @Test
+    void shouldRetryExperimentThatLaterRecordDiscards() {
+        ExperimentScheduler scheduler = new ExperimentScheduler(createRun(1, null), 0);
+        int experimentCount = runJobs(cell, scheduler, new Random(1)).size();
+        assertThat(scheduler.listLateRetries()).isEmpty();
+
+        cell.status = Status.LAB_NOISE;
+
+        assertThat(scheduler.listLateRetries()).hasSize(experimentCount);
+        assertThat(scheduler.listLateRetries()).isEmpty();
     }
 
     @Test
