@@ -43,6 +43,7 @@ class FailedAttemptRuleTest {
         scriptRepeat(1100).partitionHost(A, WITNESS, 11, 1050).assertRepeat(AVOIDABLE_REPEAT);
         scriptRepeat(1100).stallAgent(50, 1050).assertRepeat(REPEAT_DURING_LAB_NOISE);
         scriptRepeat(1100).partitionHost(A, WITNESS, 11, 100).assertRepeat(UNJUSTIFIED_REPEAT);
+        scriptRepeat(900).partitionHost(A, WITNESS, 11, 1050).assertRepeat(UNDETERMINED_REPEAT);
         scriptRepeat(700).partitionHost(A, WITNESS, 11, 1050).assertRepeat(UNJUSTIFIED_REPEAT);
         scriptRepeat(4000).partitionHost(A, WITNESS, 1200, 3900).assertRepeat(UNJUSTIFIED_REPEAT);
     }

@@ -65,6 +65,7 @@ class LeaseExpiryRuleTest {
             script.delayService(A, "renew", startMs, startMs + 400, 400);
         }
         script.assertRepeat(UNJUSTIFIED_REPEAT);
+        script.delayService(A, "renew", 100, 500, 400).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test
@@ -220,7 +221,7 @@ class LeaseExpiryRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, UNDETERMINED_REPEAT", "1700, UNJUSTIFIED_REPEAT"})
+    @CsvSource({"0, UNDETERMINED_REPEAT", "1000, UNDETERMINED_REPEAT", "1700, UNJUSTIFIED_REPEAT"})
     void shouldNotFailAGrantWhoseReplyCameLongAfterCompletion(long pollStartMs, Reason expected) {
         scriptStep()
                 .delayService(C, "poll", SEAL_MS - 6001, SEAL_MS - 1, 6000)

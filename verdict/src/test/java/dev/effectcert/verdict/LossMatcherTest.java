@@ -51,6 +51,18 @@ class LossMatcherTest {
                 .assertRepeat(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2900, EXPLAINED_REPEAT", "3100, UNDETERMINED_REPEAT"})
+    void shouldExpectAnOwnerThatResumedDuringAnOutageOnlyAfterIt(long crashMs, Reason expected) {
+        scriptStep()
+                .injectFault(PAUSE, A, 5, 3000)
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .crashServices(crashMs, 9000)
+                .sendEffect(A, "first", 9100)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldNotExplainManyRerunsOfAHostByOneLongPause() {
         var script = scriptStep()
@@ -216,7 +228,7 @@ class LossMatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2100, UNDETERMINED_REPEAT", "700, UNJUSTIFIED_REPEAT"})
+    @CsvSource({"2100, UNDETERMINED_REPEAT", "900, UNDETERMINED_REPEAT", "700, UNJUSTIFIED_REPEAT"})
     void shouldNotRuleOutTheExpiryOfASuccessorThatTookOverAtOnce(long thirdMs, Reason expected) {
         scriptScenario()
                 .sendEffect(A, "first", 10)

@@ -99,6 +99,7 @@ class MissingEffectClassifierTest {
     @Test
     void shouldExcuseAnAbandonedStepByAPauseOfAnotherHostOnlyAfterATimeout() {
         abandonUntil(700).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        abandonUntil(959).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
         abandonUntil(1900).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
         abandonUntil(2000).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
     }
@@ -110,7 +111,7 @@ class MissingEffectClassifierTest {
                 new Sender(script.history.plan.getWorkflowOfStep(script.step).host(), 1);
 
         script.stallHost(owner, -900, -10).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
-        script.stallHost(owner, -2000, -900).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
+        script.stallHost(owner, -1400, -900).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
         script.stallAgent(-2000, -10).assertReasons(NO_LOST_EFFECT, Reason.HARNESS_STALLED);
     }
 
@@ -156,6 +157,10 @@ class MissingEffectClassifierTest {
 
     @Test
     void shouldBlockOnAnAbandonedStepWhoseLossIsOnlyPossible() {
+        scriptStep()
+                .abandonStep(2500)
+                .injectFault(PAUSE, REMOTE, 1000, 1100)
+                .assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
         scriptStep()
                 .abandonStep(2500)
                 .injectFault(PAUSE, REMOTE, 1000, 1040)

@@ -107,6 +107,7 @@ class RepeatClassifierTest {
     @ParameterizedTest
     @CsvSource({
         "700, UNJUSTIFIED_REPEAT",
+        "1900, UNDETERMINED_REPEAT",
         "1955, UNDETERMINED_REPEAT",
         "1965, UNDETERMINED_REPEAT",
         "2000, EXPLAINED_REPEAT"

@@ -78,10 +78,16 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1400, UNDETERMINED_REPEAT", "700, UNJUSTIFIED_REPEAT"})
-    void shouldNotFailAWorkflowLeaseThatWasPartlyUsedWhenItsStepBegan(long repeatMs, Reason expected) {
+    @CsvSource({
+        "true, 1400, UNDETERMINED_REPEAT",
+        "false, 1400, UNDETERMINED_REPEAT",
+        "true, 900, UNDETERMINED_REPEAT",
+        "true, 700, UNJUSTIFIED_REPEAT"
+    })
+    void shouldNotFailAWorkflowLeaseThatWasPartlyUsedWhenItsStepBegan(
+            boolean ownerSentDependency, long repeatMs, Reason expected) {
         scriptRepeat(repeatMs)
-                .sendNeighbor(-1, A, 0)
+                .sendNeighbor(-1, ownerSentDependency ? A : C, 0)
                 .injectFault(PAUSE, A, 11, 5000)
                 .assertRepeat(expected);
     }

@@ -82,6 +82,14 @@ record JudgedHistory(
                 .toList();
         steps.forEach(step -> findError(context.design(), step)
                 .ifPresent(error -> errors.add("step %s %s: %s".formatted(step.step(), error, step))));
+        for (JudgedStep step : steps) {
+            if (step.effectCount() != 1 && step.isViolated() && step.getOutcome() == Outcome.PASS) {
+                new VisibleViolations(context, step.step())
+                        .findRule()
+                        .ifPresent(rule -> errors.add("step %s visibly breaks %s, but the judge passes it: %s"
+                                .formatted(step.step(), rule, step)));
+            }
+        }
         return new JudgedHistory(
                 simulation.evidence.getRun().seed(),
                 context.design(),

@@ -72,7 +72,8 @@ class LeaseSimulationTest {
         assertThat(Collections.frequency(outcomes, Outcome.PASS)).isGreaterThan(outcomes.size() * 96 / 100);
     }
 
-    /** The oracle permits any outcome for one violation beside a fault, so only their shares show a lenient rule. */
+    /** The oracle permits any outcome for one violation beside a fault, so their shares show a lenient rule too.
+     * The limits are those of the default seeds. */
     @Test
     void shouldFailMostViolationsBesideAFault() {
         List<Outcome> outcomes = histories.stream()

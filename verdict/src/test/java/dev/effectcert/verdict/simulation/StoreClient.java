@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 /** Carries a process's requests through its agent's proxy to the store, and records their waits as the proxy does. */
 final class StoreClient {
     static final String WATCH_SHAPE = "watch";
-    private static final String LONG_POLL_SHAPE = "long poll";
+    static final String LONG_POLL_SHAPE = "long poll";
     static final Set<String> LONG_POLL_SHAPES = Set.of(WATCH_SHAPE, LONG_POLL_SHAPE);
 
     private final Context context;
