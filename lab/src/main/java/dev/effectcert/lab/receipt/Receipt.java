@@ -31,6 +31,14 @@ record Receipt(Kind kind, RunRecord run) {
                 .map(kind -> new Receipt(kind, run));
     }
 
+    /** A second verdict of a run is recorded as a warning that names its receipt. */
+    static boolean isRecorded(String name, RunRecord run) {
+        return listReceipts(run).map(Receipt::getName).anyMatch(name::equals)
+                || Stream.ofNullable(run.completion())
+                        .flatMap(completion -> completion.warnings().stream())
+                        .anyMatch(warning -> warning.contains(name));
+    }
+
     static String getNamePrefix(String runId) {
         return runId + ".";
     }
@@ -95,9 +103,8 @@ record Receipt(Kind kind, RunRecord run) {
         }
         // Every node with the receipt was down while the lab ran the run again.
         return Objects.requireNonNull(base.completion())
-                .withWarning(
-                        "After a restore from older disks, this run has another verdict too: %s, with evidenceDigest %s."
-                                .formatted(published.outcome().getCode(), published.evidenceDigest()));
+                .withWarning("After a restore from older disks, this run has another verdict too: %s (receipt %s)."
+                        .formatted(published.outcome().getCode(), getName()));
     }
 
     private Completion getCompletion() {

@@ -190,8 +190,7 @@ public final class RollbackDetector implements AutoCloseable {
 
     private boolean isKnown(String name) {
         return store.findRun(Receipt.parseRunId(name))
-                .filter(run -> run.rolledBack()
-                        || Receipt.listReceipts(run).map(Receipt::getName).anyMatch(name::equals))
+                .filter(run -> Receipt.isRecorded(name, run))
                 .isPresent();
     }
 

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +129,21 @@ class RollbackDetectorTest extends RegistryFixture {
                 .contains("another verdict too: fail");
     }
 
+    @Test
+    void shouldStopForAnotherVerdictOfARunThatWasRestoredBefore() throws IOException {
+        finishRun(Outcome.FAIL);
+        rollBackTo("run");
+        PathUtils.deleteDirectory(directory.resolve("second"));
+        startEpoch(nodes.subList(1, 2));
+        finishRun(Outcome.PASS);
+        rollBackTo("run");
+        startEpoch(nodes.subList(1, 2));
+        detector.acceptRollback();
+
+        startEpoch(nodes);
+        assertThat(detector.acceptRollback()).extracting(LostWrite::outcome).containsExactly(Outcome.FAIL);
+    }
+
     private void startEpoch(List<Address> reachableNodes) {
         session = openSession();
         runs = new RunStore(session);
@@ -137,7 +153,7 @@ class RollbackDetectorTest extends RegistryFixture {
 
     private void rollBackTo(String... runningIds) throws IOException {
         detector.close();
-        startRegistry(directory.resolve("restored"));
+        startRegistry(Files.createTempDirectory(directory, "restored"));
         startEpoch(List.of());
         Stream.of(runningIds).forEach(this::startRun);
     }
