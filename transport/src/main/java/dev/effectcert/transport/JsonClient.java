@@ -17,6 +17,7 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.NetSocket;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
@@ -27,6 +28,7 @@ import java.util.function.Function;
 public final class JsonClient implements AutoCloseable {
     private static final int MAX_CONNECTIONS_PER_SERVER = 64;
     private static final int MAX_QUEUED_CALLS_PER_SERVER = 4096;
+    private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
     private final Context eventLoop;
     private final Credentials credentials;
@@ -139,7 +141,9 @@ public final class JsonClient implements AutoCloseable {
 
     @Override
     public void close() {
-        VertxRuntime.awaitResult(client.close());
+        // A deposed coordinator closes its clients before it becomes a standby, so this wait must end.
+        VertxRuntime.awaitResult(
+                client.close().timeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).otherwiseEmpty());
     }
 
     private Future<HttpClientRequest> createRequest(RequestOptions options) {
