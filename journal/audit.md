@@ -201,3 +201,14 @@ duplicate passed. `ack-after-one-replica` gave 7 violations of P1, and lost 1,95
 At ec80c40, seed 1 was clean at the first try: 28 runs, 73 faults and 110,624 acknowledged attempts, in 443 s and 55
 processor-minutes on a shared 32-core machine. No scenario was inapplicable, so the waiver has run only in unit tests. The mutants
 were not run again.
+
+## With cells and a rollback
+
+Two seeds ran on 8 cores each, twice.
+
+- At first both blocked the correct engine, because required experiments never reached a request of 205 bytes. The first guesses were the
+  padding of the long workflow id and a race with the gate; five local replays all landed. The proxy's read buffer had shrunk during the
+  gate's hold, and split the request.
+- After that fix one seed was clean. In the other, a deposed coordinator never became a standby after a partition of 6 s, and the audit ended
+  after round 1 with every outcome as expected. The log shows that its workers and monitors had ended. No thread dump was taken. The only
+  unbounded wait that reading found after them is the closing of an HTTP client, which now has a timeout. That cause is not confirmed.
