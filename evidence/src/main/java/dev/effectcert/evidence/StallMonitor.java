@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Records the periods in which an event loop read nothing, GC pauses included. Confined to that event loop. */
 public final class StallMonitor {
@@ -13,12 +14,25 @@ public final class StallMonitor {
 
     private final long thresholdNs;
     private final Consumer<Event> recorder;
-    private long lastReadingNs = System.nanoTime();
+    private final LongSupplier clock;
+    private long lastReadingNs;
+
+    /** The last stall that was too short to record by itself. */
+    private long shortStallStartNs;
+
+    private long shortStallEndNs;
     private boolean isReadingPaused;
 
     public StallMonitor(Duration threshold, Consumer<Event> recorder) {
+        this(threshold, recorder, System::nanoTime);
+    }
+
+    StallMonitor(Duration threshold, Consumer<Event> recorder, LongSupplier clock) {
         thresholdNs = threshold.toNanos();
         this.recorder = recorder;
+        this.clock = clock;
+        lastReadingNs = clock.getAsLong();
+        shortStallEndNs = lastReadingNs - thresholdNs;
     }
 
     /** Checks {@code eventLoop} until it shuts down. */
@@ -38,9 +52,16 @@ public final class StallMonitor {
 
     /** Back-pressure is recorded however short it is, because its delay adds to that of the ack. */
     public void recordStall() {
-        long nowNs = System.nanoTime();
+        long nowNs = clock.getAsLong();
         if (isReadingPaused || nowNs - lastReadingNs > thresholdNs) {
             recorder.accept(new AgentStalled(nowNs - lastReadingNs));
+        } else if (nowNs - lastReadingNs > thresholdNs / 2) {
+            // A request can wait through one stall and its reply through the next, so two in a row count as one.
+            if (lastReadingNs - shortStallEndNs < thresholdNs / 2) {
+                recorder.accept(new AgentStalled(nowNs - shortStallStartNs));
+            }
+            shortStallStartNs = lastReadingNs;
+            shortStallEndNs = nowNs;
         }
         lastReadingNs = nowNs;
     }

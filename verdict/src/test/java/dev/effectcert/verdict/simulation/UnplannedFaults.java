@@ -3,10 +3,13 @@ package dev.effectcert.verdict.simulation;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Causes the failures that no plan contains. Some are too short to be recorded. */
@@ -35,6 +38,7 @@ final class UnplannedFaults {
     private final Gateway gateway;
     private final Set<Kind> appliedKinds = EnumSet.noneOf(Kind.class);
     private final Set<Integer> disturbedSteps = new HashSet<>();
+    private final Map<Integer, TimeRange> lastStallsByAgent = new HashMap<>();
     private long endNs;
 
     UnplannedFaults(Context context, List<Host> hosts, StoreServer server, Gateway gateway) {
@@ -158,8 +162,14 @@ final class UnplannedFaults {
     /** Agent 1 reaches the services through agent 0, so its probes notice that agent's stalls too. */
     private void stallAgent(int agent, long durationNs) {
         holdQueue(context.agentStalls().get(agent), durationNs);
-        if (durationNs > context.getStallThresholdNs()) {
-            long startNs = context.getTimeNs();
+        // The agent records two consecutive stalls of half the threshold as one.
+        long halfThresholdNs = context.getStallThresholdNs() / 2;
+        var stall = new TimeRange(context.getTimeNs(), context.getTimeNs() + durationNs);
+        TimeRange previous = durationNs > halfThresholdNs ? lastStallsByAgent.put(agent, stall) : null;
+        long startNs = previous != null && stall.minNs() - previous.maxNs() < halfThresholdNs
+                ? previous.minNs()
+                : stall.minNs();
+        if (stall.maxNs() - startNs > context.getStallThresholdNs()) {
             for (int observer = agent; observer < Workload.GROUPS.size(); observer++) {
                 int recorder = observer;
                 context.loop()
