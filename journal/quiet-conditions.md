@@ -65,4 +65,13 @@ because extending it would hold its successor's ack. The scenarios of `quick` to
 version 0.2.0, on a busy machine. Its load took 4.8 to 6.7 s, against 5.4 to 5.8 s.
 
 Long load faults first lasted 1.5 times the timeout, as in every run of this page. A partition of replies then let one renewal of a host's lease through,
-and that lease expired 0.3 s after the healing, which blocked a correct engine.
+and that lease expired 0.3 s after the healing, which blocked a correct engine. With twice the timeout, and a change to the judge, it passed 16 of 16 seeds.
+
+## Results on fresh seeds
+
+| Machine | Correct engine | One rerun | Least power | Harness time, s |
+|---|---|---|---|---|
+| Lab | 10 of 10 pass | 10 of 10 fail | 99.1, 97.8, 97.7 | 108–254 |
+| Lab, each agent paused 15 times for 1 s | 1 of 1 passes | 4 fail, 1 `runner_blocked` | 96.4, 95.0, 94.9 | 137–199 |
+| 8 cores | 5 of 5 pass | 5 of 5 fail | 99.8, 99.6, 99.5 | 357–615 |
+| 8 cores, with experiments | 1 of 1 passes | | 100, 99.8, 99.8 | 1,341 |
