@@ -59,3 +59,25 @@ the machine instead.
 | Deferring a cell's records by up to 100 ms, to share batches | The witness went from 0.56 to 0.47 cores in one run of each, under 3% of the total. Dropped |
 | Taking idle agents of a lab for cells | Not built. The first runs would take the room that later ones need for hosts. Agents with `maxHosts: 0` leave that choice to the operator |
 | Killing a cell whose fault-free workflow does not complete | Dropped. Only a quiet window proves that its effect was lost, so it keeps running |
+
+## At full size
+
+Both runs were `certification` of the reference engine under seed 1, on four 8-core machines that also held the witness and the
+coordinator. The second had a quiet window of 10 s.
+
+| | Load | Retries | Experiments landed | Harness time | Outcome |
+|---|---|---|---|---|---|
+| Experiments continue in the load while processors are idle | about 105 s | 69 | 2,449 | 420 s | `runner_blocked` |
+| They pause for the load | 113 s | 24 | 2,453 | 466 s | `pass` |
+
+We expected the pause to speed up the load. It did not, and it cost 46 s in this one pair. It stays because it keeps the load's noise
+away from the cells.
+
+The first run was blocked by two experiments whose only attempt the judge discarded for a stall, although the scheduler had not
+retried them. Both use one function, so we had assumed that they could not disagree. But a stall is recorded after it began, and
+the scheduler asked earlier. It now asks again once the queue is empty.
+
+An audit found that two agents can trace one point with different filters, and that each then left some of its faults to the other.
+The owner no longer depends on the filter. A point that only some agents trace still gets only their shares of its faults.
+
+Not tried: a limit of 80% instead of 60% after the load. Idle hosts and cells alone kept one of these machines 28% busy.
