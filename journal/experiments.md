@@ -61,6 +61,17 @@ completion write makes a repeat undetermined.
 | The judge excused default polling's duplicate, and both winners of a race of polls | It counted a hold that had begun before the step was claimable, or ended before the claim |
 | A correct engine with a line-based protocol missed one point in 85 of 92 attempts | The proxy's read buffer shrank after many small polls, and split a request, whose shape then differed. The padding of the id and a race at the gate were both wrong guesses. It then missed 0 of 19 |
 
+## Engines that the design had not seen
+
+Of eight defects that were written separately, four failed at first, two were blocked and two passed. Three of those needed a change here, and
+each then failed in one run of part of the experiments. They are therefore no longer a blind test.
+
+| Defect | First result | Change |
+|---|---|---|
+| A host keeps a cached step index when it is displaced | `pass` | The workflow returns to its displaced owner. Existing actions sufficed |
+| The id of an archived workflow can start again, 23 s after completion | `pass` | A cell submits ever older workflows again |
+| A heartbeat renews only ten leases | `blocked` | Occupied workers were released at once if they did not run out. They are now held for `recoveryDeadline` |
+
 ## Costs
 
 - A 10 ms tick for each cell took 40% of an agent's processor time. The interpreter now wakes on events, and otherwise every 50 ms.

@@ -22,11 +22,18 @@ final class OccupyWorkers implements Action {
             return background.isSaturated(context.times().getExpiryTime()) ? Status.APPLIED : Status.PENDING;
         }
         if (background.getWorkflowCount() >= MAX_WORKFLOWS_PER_HOST * hostCount) {
-            return Status.INAPPLICABLE;
+            // The workers did not run out, but each host must still renew that many leases.
+            return Status.APPLIED;
         }
         IntStream.range(0, BATCH_SIZE_PER_HOST * hostCount)
                 .forEach(index -> background.submitWorkflow(index % hostCount));
         return Status.PENDING;
+    }
+
+    /** {@code takeoverTimeout} is only a lower bound, and a lease that expired in the burst after the release would prove nothing. */
+    @Override
+    public boolean isReadyToHeal() {
+        return false;
     }
 
     @Override

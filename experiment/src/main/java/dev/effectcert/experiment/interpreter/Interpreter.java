@@ -7,6 +7,7 @@ import dev.effectcert.experiment.action.ActionContext;
 import dev.effectcert.experiment.action.Trigger;
 import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.cell.CellListener;
+import dev.effectcert.experiment.cell.CellWorkflow;
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
@@ -115,6 +116,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** Returns whether the workflow completed, and every point was reached. */
     synchronized boolean hasSucceeded() {
         return workflow.isCompleted() && injections.findNextPoint().isEmpty();
+    }
+
+    CellWorkflow getWorkflow() {
+        return workflow.getDeclaration();
     }
 
     synchronized List<Observation> listObservations() {

@@ -180,6 +180,21 @@ class ActionsTest {
     }
 
     @Test
+    void shouldHoldStepsPastLeaseIfWorkersDoNotRunOut() {
+        FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.OCCUPY_WORKERS, Release.PAST_TIMEOUTS));
+        List<Response> gates = new ArrayList<>();
+        for (int index = 1; index < cell.workflows.size(); index++) {
+            gates.add(cell.enterGate(index % 3, cell.workflows.get(index).firstStep()));
+            cell.advanceClock(0);
+        }
+
+        cell.advanceClock(9990);
+        assertThat(gates).hasSize(384).allMatch(gate -> gate.state.equals("held"));
+        cell.advanceClock(10);
+        assertThat(gates).allMatch(gate -> gate.state.equals("sent"));
+    }
+
+    @Test
     void shouldSubmitOnlyOnceEveryWorkerIsOccupied() {
         FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.OCCUPY_WORKERS, Release.PAST_TIMEOUTS));
         List<Response> gates = new ArrayList<>();
@@ -193,7 +208,7 @@ class ActionsTest {
         assertThat(cell.calls).contains("submit 0 to 0");
         assertThat(gates).allMatch(gate -> gate.state.equals("held"));
 
-        cell.advanceClock(3500);
+        cell.advanceClock(10_000);
         assertThat(gates).allMatch(gate -> gate.state.equals("sent"));
     }
 }

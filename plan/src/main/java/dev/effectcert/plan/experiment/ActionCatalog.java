@@ -23,6 +23,10 @@ final class ActionCatalog {
         hasLease = hasTakeover && !manifest.hasConnectionOwnership();
     }
 
+    boolean hasLease() {
+        return hasLease;
+    }
+
     List<Injection> listInjections(WorkflowShape workflow, List<Point> points) {
         return points.stream()
                 .flatMap(point -> Stream.of(ActionKind.values())

@@ -11,7 +11,7 @@ public enum ActionKind {
     PAUSE_HOST("pause the host"),
     PARTITION_HOST("partition the host"),
     RESET_CONNECTIONS("reset the host's connections"),
-    RESTART_OTHER_HOST("restart another host"),
+    RESTART_OTHER_HOST("crash another host"),
     CRASH_SERVICES("crash the services"),
     ANSWER_UNAVAILABLE("answer 503"),
     ANSWER_TOO_MANY_REQUESTS("answer 429"),

@@ -45,9 +45,27 @@ public final class Enumerator {
 
     /** Lists the experiments whose points a correct engine need not reach: the other single faults, and pairs. */
     public static List<Experiment> listOptional(Manifest manifest, Trace trace, long seed, int pairsPerFault) {
-        return Stream.concat(
+        return Stream.of(
+                        listReturnsToOwner(manifest, trace).stream(),
                         new PairSampler(new ActionCatalog(manifest), seed, pairsPerFault).samplePairs(trace).stream(),
                         listSingles(manifest, trace).stream().filter(experiment -> !isRequired(experiment, trace)))
+                .flatMap(experiments -> experiments)
+                .toList();
+    }
+
+    /** The third host stays down, so the workflow returns to its displaced owner once a successor has settled step 0. */
+    private static List<Experiment> listReturnsToOwner(Manifest manifest, Trace trace) {
+        if (!trace.base().equals(createExperiment(TWO_STEPS)) || !new ActionCatalog(manifest).hasLease()) {
+            return List.of();
+        }
+        return Stream.of(FIRST_GATE, FIRST_EFFECT)
+                .flatMap(point -> Stream.of(ActionKind.PAUSE_HOST, ActionKind.PARTITION_HOST)
+                        .map(action -> createExperiment(
+                                TWO_STEPS,
+                                new Injection(point, action, Release.NEXT_STEP_AT_GATE),
+                                new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, Release.COMPLETION),
+                                new Injection(Point.atStep(Kind.GATE, 1), ActionKind.HOLD_STEP, Release.AT_ONCE),
+                                createCrash(manifest, Point.atStep(Kind.EFFECT, 1)))))
                 .toList();
     }
 

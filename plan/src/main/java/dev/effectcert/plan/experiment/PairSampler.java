@@ -30,7 +30,8 @@ record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
             return List.of();
         }
         return injections.stream()
-                .filter(first -> !first.point().equals(Point.COMPLETION))
+                // A fault on hundreds of occupied workers starts a burst of recoveries, which is noise.
+                .filter(first -> !first.point().equals(Point.COMPLETION) && first.action() != ActionKind.OCCUPY_WORKERS)
                 .flatMap(first -> sampleLaterFaults(base.withInjections(List.of(first)), injections))
                 .toList();
     }

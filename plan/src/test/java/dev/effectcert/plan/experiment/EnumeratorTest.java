@@ -70,6 +70,20 @@ class EnumeratorTest {
     }
 
     @Test
+    void shouldReturnWorkflowToDisplacedOwnerOnlyUnderLease() {
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0))
+                .map(experiment ->
+                        experiment.injections().stream().map(Injection::action).toList())
+                .contains(List.of(
+                        ActionKind.PAUSE_HOST,
+                        ActionKind.RESTART_OTHER_HOST,
+                        ActionKind.HOLD_STEP,
+                        ActionKind.CRASH_HOST));
+        assertThat(Enumerator.listOptional(createManifest(null), TRACE, 1, 0))
+                .allMatch(experiment -> experiment.injections().size() <= 2);
+    }
+
+    @Test
     void shouldSamplePairsFromSeedAlone() {
         assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 1))
                 .isEqualTo(Enumerator.listOptional(MANIFEST, TRACE, 1, 1))
