@@ -39,6 +39,7 @@ final class UnplannedFaults {
     private final Set<Kind> appliedKinds = EnumSet.noneOf(Kind.class);
     private final Set<Integer> disturbedSteps = new HashSet<>();
     private final Map<Integer, TimeRange> lastStallsByAgent = new HashMap<>();
+    private final Set<Integer> stalledAgents = new HashSet<>();
     private long endNs;
 
     UnplannedFaults(Context context, List<Host> hosts, StoreServer server, Gateway gateway) {
@@ -159,13 +160,24 @@ final class UnplannedFaults {
         context.loop().scheduleAction(durationNs, queue::removeHold);
     }
 
-    /** Agent 1 reaches the services through agent 0, so its probes notice that agent's stalls too. */
+    /** An agent measures the time between two readings of its clock, so overlapping stalls are one stall. */
     private void stallAgent(int agent, long durationNs) {
-        holdQueue(context.agentStalls().get(agent), durationNs);
+        HoldQueue queue = context.agentStalls().get(agent);
+        holdQueue(queue, durationNs);
+        if (stalledAgents.add(agent)) {
+            long startNs = context.getTimeNs();
+            queue.runAction(() -> {
+                stalledAgents.remove(agent);
+                recordStall(agent, new TimeRange(startNs, context.getTimeNs()));
+            });
+        }
+    }
+
+    /** Agent 1 reaches the services through agent 0, so its probes notice that agent's stalls too. */
+    private void recordStall(int agent, TimeRange stall) {
         // The agent records two consecutive stalls of half the threshold as one.
         long halfThresholdNs = context.getStallThresholdNs() / 2;
-        var stall = new TimeRange(context.getTimeNs(), context.getTimeNs() + durationNs);
-        TimeRange previous = durationNs > halfThresholdNs ? lastStallsByAgent.put(agent, stall) : null;
+        TimeRange previous = stall.getLengthNs() > halfThresholdNs ? lastStallsByAgent.put(agent, stall) : null;
         long startNs = previous != null && stall.minNs() - previous.maxNs() < halfThresholdNs
                 ? previous.minNs()
                 : stall.minNs();
@@ -174,7 +186,7 @@ final class UnplannedFaults {
                 int recorder = observer;
                 context.loop()
                         .scheduleAction(
-                                durationNs + context.random().drawDelayNs(0.01, 5),
+                                context.random().drawDelayNs(0.01, 5),
                                 () -> context.log()
                                         .recordEvent(recorder, new AgentStalled(context.getTimeNs() - startNs)));
             }
