@@ -105,6 +105,34 @@ Seeds 300,001 to 400,000 then gave two more.
 
 Each fresh 100,000 seeds have so far found a few histories like these, so the rate of wrong verdicts on unseen histories is nearer 1 in 100,000 than 0.
 
+## Two wrong failures from overlapping stalls
+
+Seeds 500,001 to 600,000 gave two wrong failures. Both were a defect of the simulator, which compared each injected stall with the
+threshold. `StallMonitor` measures the time between two readings of the clock, so it records overlapping stalls as one.
+
+| Seed | Injected stalls | Threshold | Continuous stall without a record | Consequence |
+|---|---|---|---|---|
+| 529659 | Two of 487 ms, joined by one of 275 ms | 500 ms | 1,097 ms | A host lease of 1 s expired |
+| 589273 | One of 801 ms, and series of 738 and 626 ms | 1,000 ms | 3,062 ms | A `stepTimeout` of 2 s ended before the commit |
+
+With those records added and no other change, both steps are `REPEAT_DURING_LAB_NOISE`. The simulator now merges overlapping stalls. The judge
+and the oracle are unchanged.
+
+The first guess for 529659 was consecutive stalls below the threshold. `StallMonitor` now records those too, but this history does not need it. That change
+made both seeds stop failing, which proved nothing: each new record draws a random delay, and so alters the rest of the history. The check above
+drew no random number.
+
+## Wrongly excused repeats
+
+Seeds 700,001 to 800,000 gave no wrong failure, before or after that change to the simulator. Both times the same nine histories had a wrongly excused repeat. None is fixed.
+
+| Seed | Cause |
+|---|---|
+| 722894, 733992, 735068, 742912, 755008 | A rerun shows 0.5 to 1 s after the completion, and is ordered before the real last execution, as a displaced owner. Such an owner may show up to half of `takeoverTimeout` after its loss, while the oracle allows one stall threshold after the completion |
+| 723423 | Also a rerun after the completion. It is blocked without the rule that expects an owner that resumed during an outage only after the outage |
+| 737315, 767272 | An ack took 499 of 500 ms, or 1,986 of 2,000 ms, which is within the tolerance of `ackTimeout`. Only 767272 has a violation |
+| 795036 | The workflow was submitted during a service outage that ended 18 ms before the first attempt. The judge counts the outage as that execution's loss |
+
 ## What remains
 
 - Violations that are not visible often pass, because a confirmed fault hit the same owner. Only an experiment with one fault
