@@ -124,12 +124,12 @@ drew no random number.
 
 ## Wrongly excused repeats
 
-Seeds 700,001 to 800,000 gave no wrong failure, before or after that change to the simulator. Both times the same nine histories had a wrongly excused repeat. None is fixed.
+Seeds 700,001 to 800,000 gave no wrong failure, before or after that change to the simulator. Both times the same nine histories had a wrongly excused repeat. Only 723423 is fixed.
 
 | Seed | Cause |
 |---|---|
 | 722894, 733992, 735068, 742912, 755008 | A rerun shows 0.5 to 1 s after the completion, and is ordered before the real last execution, as a displaced owner. Such an owner may show up to half of `takeoverTimeout` after its loss, while the oracle allows one stall threshold after the completion |
-| 723423 | Also a rerun after the completion. It is blocked without the rule that expects an owner that resumed during an outage only after the outage |
+| 723423 | Also a rerun after the completion. It is blocked without the rule that expects an owner that resumed during an outage only after the outage. That rule had unblocked one pair of faults on db-scheduler. It is deleted, since a blocked run costs less than a missed duplicate; recording which request the owner waited for would settle both |
 | 737315, 767272 | An ack took 499 of 500 ms, or 1,986 of 2,000 ms, which is within the tolerance of `ackTimeout`. Only 767272 has a violation |
 | 795036 | The workflow was submitted during a service outage that ended 18 ms before the first attempt. The judge counts the outage as that execution's loss |
 

@@ -51,16 +51,17 @@ class LossMatcherTest {
                 .assertRepeat(expected);
     }
 
+    /** An owner that waited to read its step leaves the same records as a new claim after the completion. */
     @ParameterizedTest
-    @CsvSource({"2900, EXPLAINED_REPEAT", "3100, UNDETERMINED_REPEAT"})
-    void shouldExpectAnOwnerThatResumedDuringAnOutageOnlyAfterIt(long crashMs, Reason expected) {
+    @CsvSource({"2900", "3100"})
+    void shouldNotExplainAnOwnerThatShowsOnlyAfterALaterOutage(long crashMs) {
         scriptStep()
                 .injectFault(PAUSE, A, 5, 3000)
                 .sendEffect(B, "second", 2100)
                 .completeWorkflow(2200)
                 .crashServices(crashMs, 9000)
                 .sendEffect(A, "first", 9100)
-                .assertRepeat(expected);
+                .assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @Test

@@ -189,14 +189,9 @@ public final class LossMatcher {
     private boolean followsPromptly(Ownership owner, Loss loss) {
         // An owner that kept its lease has no backlog from a hold.
         long limitNs = loss.type().isAvoidable() ? timeouts.stallNs() : timeouts.getSettlementNs() / 2;
-        long releaseNs = Math.max(loss.timeNs(), loss.cause().period().maxNs());
-        // An owner that is released during an outage may have to read its step first.
-        long resumptionNs = owner.streamDisturbances(Kind.SERVICE_OUTAGE)
-                .filter(outage -> Ownership.HOLD_KINDS.contains(loss.cause().kind())
-                        && outage.period().containsTime(releaseNs))
-                .mapToLong(outage -> outage.period().maxNs())
-                .reduce(releaseNs, Math::max);
         return owner.attemptTimesNs().isEmpty()
-                || owner.measureIdleNs(resumptionNs) <= (owner.isInferred() ? timeouts.recoveryNs() : limitNs);
+                || owner.measureIdleNs(
+                                Math.max(loss.timeNs(), loss.cause().period().maxNs()))
+                        <= (owner.isInferred() ? timeouts.recoveryNs() : limitNs);
     }
 }
