@@ -212,3 +212,11 @@ Two seeds ran on 8 cores each, twice.
 - After that fix one seed was clean. In the other, a deposed coordinator never became a standby after a partition of 6 s, and the audit ended
   after round 1 with every outcome as expected. The log shows that its workers and monitors had ended. No thread dump was taken. The only
   unbounded wait that reading found after them is the closing of an HTTP client, which now has a timeout. That cause is not confirmed.
+
+Eight further seeds were clean on three commits. At b7cda31, seeds 418 and 420 were clean, and seed 416 failed `check_no_timeouts`. The three had
+95 runs, 349 faults and 344,860 acknowledged attempts, with no wrong verdict and no lost attempt. Both mutants were caught at cef02be.
+
+In seed 416 the run's schedule archive was missing from the restored disks, so after `lab recover --accept-loss` the metric
+`effectcert_archives_under_replicated` never reached 0. We infer that the running coordinator deleted the archive before it noticed the rollback.
+It is not fixed. The untested idea is to check for a rollback before deleting archives, and to omit the schedule from
+`RunRecord.listStoredArchives` for a run whose results were lost.
