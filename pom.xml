@@ -9,22 +9,22 @@
 
   <modules>
     <module>protocol</module>
-    <module>plan</module>
-    <module>evidence</module>
-    <module>verdict</module>
-    <module>transport</module>
-    <module>registry</module>
-    <module>witness</module>
-    <module>gateway</module>
-    <module>proxy</module>
-    <module>supervisor</module>
-    <module>experiment</module>
-    <module>agent</module>
-    <module>report</module>
-    <module>coordinator</module>
-    <module>lab</module>
-    <module>bench</module>
-    <module>cli</module>
+    <module>harness/plan</module>
+    <module>harness/evidence</module>
+    <module>harness/verdict</module>
+    <module>harness/transport</module>
+    <module>harness/registry</module>
+    <module>harness/witness</module>
+    <module>harness/gateway</module>
+    <module>harness/proxy</module>
+    <module>harness/supervisor</module>
+    <module>harness/experiment</module>
+    <module>harness/agent</module>
+    <module>harness/report</module>
+    <module>harness/coordinator</module>
+    <module>harness/lab</module>
+    <module>benchmarks/bench</module>
+    <module>harness/cli</module>
     <module>sdk</module>
     <module>engines/reference</module>
     <module>engines/variants</module>

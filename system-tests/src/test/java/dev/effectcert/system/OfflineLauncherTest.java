@@ -18,7 +18,9 @@ class OfflineLauncherTest {
     @CsvSource({"explain out 24, a REPEAT", "verify out, evidence are intact", "export out, ClaimEntered"})
     void shouldPrintResultAndNoJvmOutput(String arguments, String expectedText) throws Exception {
         ArchiveExtractor.extractArchive(
-                Path.of("../cli/src/test/fixtures/0.1.0-fail.tar.gz"), directory.resolve("out"), Long.MAX_VALUE);
+                Path.of("../harness/cli/src/test/fixtures/0.1.0-fail.tar.gz"),
+                directory.resolve("out"),
+                Long.MAX_VALUE);
 
         CommandProcess command = runCommand(directory, arguments, 0);
 

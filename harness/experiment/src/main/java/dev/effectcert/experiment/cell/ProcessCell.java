@@ -1,0 +1,251 @@
+package dev.effectcert.experiment.cell;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.CellEvent.CellStarted;
+import dev.effectcert.evidence.event.CellEvent.CellStopped;
+import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
+import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.fault.AppliedFault;
+import dev.effectcert.experiment.race.DispatchTable;
+import dev.effectcert.experiment.run.Deployment;
+import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.gateway.DeploymentGateway;
+import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.gateway.StepTokens;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.HostGroup;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.proxy.message.Interception;
+import dev.effectcert.supervisor.engine.EngineLauncher;
+import dev.effectcert.supervisor.task.Deadline;
+import dev.effectcert.supervisor.task.TaskScope;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/** A {@link Cell} of real processes, and its life cycle. Thread-safe. */
+final class ProcessCell implements Cell, AutoCloseable {
+    static final int HOST_COUNT = 3;
+
+    private final Plan plan;
+    private final TaskScope tasks;
+    private final DeploymentGateway gateway;
+    private final CellHooks hooks;
+    private final Deployment deployment;
+    private final LinkProxy proxy;
+    private final CellWorkflows workflows;
+    private final CellFaults faults;
+    private final Queue<EvidenceRecord> records = new ConcurrentLinkedQueue<>();
+
+    /** Starts no process. The cell owns {@code launcher} and {@code tasks}. */
+    ProcessCell(int number, RunContext context, LinkProxy runProxy, EngineLauncher launcher, TaskScope tasks) {
+        this.tasks = tasks;
+        plan = context.plan();
+        gateway = context.gateway().openCell(number);
+        gateway.setRecordListener(record -> {
+            // These two are most of an agent's records, and say nothing about an experiment.
+            if (!(record.event() instanceof ClockMarker || record.event() instanceof CanaryPlanted)) {
+                records.add(record);
+            }
+        });
+        Recorder recorder = gateway.getRecorder();
+        recorder.recordEvent(new CellStarted(HOST_COUNT));
+        DispatchTable dispatches = new DispatchTable(recorder);
+        hooks = new CellHooks(recorder, dispatches);
+        gateway.setHooks(hooks);
+        deployment =
+                new Deployment(context.describeDeployment("cell-" + number + "-", gateway, tasks), launcher, _ -> null);
+        proxy = runProxy.openCellProxy(HOST_COUNT, deployment, recorder);
+        int agent = context.share().agentIndex();
+        StepTokens tokens = context.share().stepTokens();
+        Plan emptyPlan = plan.createCellPlan(
+                new HostGroup(agent, 0, HOST_COUNT), List.of(), List.of(), Collections.emptySortedSet());
+        workflows = new CellWorkflows(
+                recorder, dispatches, agent, step -> tokens.mintCellToken(number, step), emptyPlan::getPayload);
+        faults = new CellFaults(recorder, deployment, tasks, agent);
+    }
+
+    /** Blocks until the services and the hosts are ready. */
+    void startProcesses() {
+        deployment.startServices();
+        deployment.startHosts(proxy, IntStream.range(0, HOST_COUNT).boxed().toList());
+    }
+
+    Deployment getDeployment() {
+        return deployment;
+    }
+
+    /** Lists the cell's records so far, with those of its agent's stalls and phases. */
+    List<EvidenceRecord> listRecords() {
+        return List.copyOf(records);
+    }
+
+    /** Ends every fault and hold, and gives each unfinished workflow {@code recoveryDeadline} to complete. */
+    void finishWorkflows() {
+        setListener(new CellListener() {});
+        Waits.awaitResult(getInterception().releaseAllMessages());
+        faults.healAllFaults();
+        workflows.awaitWorkflows(
+                List.copyOf(deployment.getHosts()),
+                Deadline.fromTimeout(getManifest().timings().recoveryDeadline()));
+    }
+
+    void runControls() {
+        CellControls controls = new CellControls();
+        setListener(controls);
+        controls.runControls(workflows, deployment, getManifest().timings(), this::finishWorkflows);
+    }
+
+    /** Kills the processes ahead of the seal. */
+    void stopCell(String cause) {
+        getRecorder().recordEvent(new CellStopped(cause));
+        close();
+        // A partition would keep its attempts out of the evidence, and prevent the seal.
+        deployment.getHosts().forEach(host -> Waits.awaitResult(gateway.healHost(host.getIndex())));
+    }
+
+    @Override
+    public void close() {
+        // The tasks end first, so that none restarts a process.
+        tasks.close();
+        deployment.close();
+        proxy.close();
+    }
+
+    @Override
+    public Manifest getManifest() {
+        return plan.getManifest();
+    }
+
+    @Override
+    public Duration getStallThreshold() {
+        return plan.getStallThreshold();
+    }
+
+    @Override
+    public int getHostCount() {
+        return HOST_COUNT;
+    }
+
+    @Override
+    public Recorder getRecorder() {
+        return gateway.getRecorder();
+    }
+
+    @Override
+    public Interception getInterception() {
+        return proxy.getInterception();
+    }
+
+    @Override
+    public void setListener(CellListener listener) {
+        hooks.setListener(listener);
+    }
+
+    @Override
+    public CellWorkflow declareWorkflow(WorkflowSpec spec) {
+        return workflows.declareWorkflow(spec, PlannedWorkflow.Purpose.SCENARIO);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> submitWorkflow(CellWorkflow workflow, int host) {
+        return tasks.forkCall(() -> workflows.submitWorkflow(workflow, deployment.getHost(host)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> dispatchWorkflow(CellWorkflow workflow, int host) {
+        return tasks.forkCall(() -> workflows.dispatchWorkflow(workflow, deployment.getHost(host)));
+    }
+
+    @Override
+    public CompletableFuture<Optional<WorkflowStatus>> queryStatus(CellWorkflow workflow, int host) {
+        return tasks.forkCall(() -> workflows.queryStatus(workflow, deployment.getHost(host)));
+    }
+
+    @Override
+    public Sender getSender(int host) {
+        return deployment.getHost(host).getSender();
+    }
+
+    @Override
+    public boolean isHostAvailable(int host) {
+        return deployment.getHost(host).isAvailable();
+    }
+
+    @Override
+    public CellFault crashHost(int host, int step) {
+        return faults.applyHostFault(
+                Fault.Kind.CRASH, host, null, step, target -> AppliedFault.crashProcess(target.getIncarnation()));
+    }
+
+    @Override
+    public CellFault stopHost(int host, int step) {
+        Duration gracePeriod = getManifest().timings().recoveryDeadline();
+        return faults.applyHostFault(
+                Fault.Kind.STOP,
+                host,
+                null,
+                step,
+                target -> AppliedFault.stopProcess(target.getIncarnation(), gracePeriod));
+    }
+
+    @Override
+    public CellFault pauseHost(int host, int step) {
+        return faults.applyHostFault(
+                Fault.Kind.PAUSE, host, null, step, target -> AppliedFault.pauseProcess(target.getIncarnation()));
+    }
+
+    @Override
+    public CellFault partitionHost(int host, Partition partition, int step) {
+        return faults.applyHostFault(
+                Fault.Kind.PARTITION,
+                host,
+                partition,
+                step,
+                target -> AppliedFault.partitionHost(host, target.getLinks(), partition, gateway));
+    }
+
+    @Override
+    public CellFault crashServices(int step) {
+        return faults.crashServices(step);
+    }
+
+    @Override
+    public CellFault withholdAck(Sender sender, int step, PendingResponse ack) {
+        boolean wasSenderWaiting = ack.isConnectionOpen();
+        CompletableFuture<Boolean> withheld = new CompletableFuture<>();
+        CellFault fault = faults.applyHostFault(
+                Fault.Kind.WITHHELD_ACK,
+                sender.host(),
+                null,
+                step,
+                _ -> new AppliedFault(withheld, () -> {
+                    ack.closeConnection();
+                    withheld.complete(wasSenderWaiting);
+                }));
+        var _ = fault.getApplication().thenAccept(isApplied -> {
+            if (!isApplied) {
+                ack.sendResponse();
+            }
+        });
+        return fault;
+    }
+
+    @Override
+    public CompletableFuture<Integer> resetConnections(int host) {
+        return deployment.getHost(host).getLinks().resetConnections();
+    }
+}

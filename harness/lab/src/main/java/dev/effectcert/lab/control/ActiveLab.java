@@ -1,0 +1,152 @@
+package dev.effectcert.lab.control;
+
+import dev.effectcert.coordinator.CoordinatorContext;
+import dev.effectcert.lab.api.LabStatus;
+import dev.effectcert.lab.api.RunState;
+import dev.effectcert.lab.config.LabConfig;
+import dev.effectcert.lab.config.LabLimits;
+import dev.effectcert.lab.node.PeriodicTask;
+import dev.effectcert.lab.queue.BuildStore;
+import dev.effectcert.lab.queue.RegistrySession;
+import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.lab.queue.RunStore;
+import dev.effectcert.lab.queue.StorageQuota;
+import dev.effectcert.lab.receipt.RollbackDetector;
+import dev.effectcert.lab.store.BundleStore;
+import dev.effectcert.registry.RegistryClient;
+import dev.effectcert.transport.JsonClient;
+import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Verdict;
+import dev.effectcert.witness.WitnessClient;
+import java.time.Duration;
+import java.util.List;
+
+/** Everything that a coordinator does while it holds one epoch. Thread-safe. */
+public final class ActiveLab implements AutoCloseable {
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(10);
+
+    private final String coordinatorName;
+    private final LabContext lab;
+    private final BuildService buildService;
+    private final SubmissionService submissionService;
+    private final RunResults results;
+    private final RunScheduler scheduler;
+    private final ArchiveMaintenance archives;
+    private final List<PeriodicTask> maintenanceTasks;
+
+    ActiveLab(CoordinatorSetup setup, long epoch) {
+        CoordinatorContext context = new CoordinatorContext(
+                setup.vertx(),
+                setup.credentials(),
+                setup.registry(),
+                epoch,
+                setup.config().limits().outageTimeout(),
+                setup.signingKey());
+        LabLimits limits = setup.config().limits();
+        RegistrySession session = new RegistrySession(setup.registry(), epoch);
+        RunStore store = new RunStore(session);
+        BuildStore builds = new BuildStore(session, store);
+        WitnessClient witness = new WitnessClient(
+                setup.vertx(), setup.credentials(), setup.config().createTopology());
+        coordinatorName = setup.name();
+        recordPublications(store, setup.registry());
+        lab = new LabContext(
+                setup.config(),
+                setup.harnessVersion(),
+                context,
+                session,
+                store,
+                builds,
+                new StorageQuota(store, builds, limits.getStorageBytesPerTeam()),
+                setup.archives(),
+                new BundleStore(setup.archives(), witness, limits.outageTimeout(), setup.scratchDirectory()),
+                new NodeMonitor(setup.config(), context, store),
+                new RollbackDetector(
+                        new JsonClient(setup.vertx(), setup.credentials()),
+                        setup.config().listReceiptHolders(),
+                        session,
+                        store,
+                        limits.leaseTimeout().dividedBy(2)),
+                setup.scratchDirectory());
+        buildService = new BuildService(lab);
+        submissionService = new SubmissionService(lab);
+        results = new RunResults(lab);
+        scheduler = new RunScheduler(lab);
+        archives = new ArchiveMaintenance(lab);
+        maintenanceTasks = List.of(
+                new PeriodicTask("archive-maintenance", MAINTENANCE_INTERVAL, archives::maintainArchives),
+                new PeriodicTask("cache-eviction", MAINTENANCE_INTERVAL, results::evictArchives));
+    }
+
+    public BuildService getBuildService() {
+        return buildService;
+    }
+
+    public SubmissionService getSubmissionService() {
+        return submissionService;
+    }
+
+    public RunResults getResults() {
+        return results;
+    }
+
+    public RollbackDetector getRollbackDetector() {
+        return lab.rollbacks();
+    }
+
+    public TeamRuns getRuns(String team) {
+        return new TeamRuns(lab.store(), scheduler, team);
+    }
+
+    public LabStatus getStatus(String team) {
+        return new LabStatus(
+                team,
+                coordinatorName,
+                lab.coordinator().epoch(),
+                countRuns(RunState.QUEUED),
+                countRuns(RunState.RUNNING),
+                lab.nodes().listNodes(),
+                lab.quota().listUsage().stream()
+                        .filter(usage -> LabConfig.canAccess(team, usage.team()))
+                        .toList(),
+                lab.rollbacks().findProblem().orElse(null));
+    }
+
+    public long countVerdicts(Outcome outcome) {
+        return lab.store().listRuns().filter(run -> run.getOutcome() == outcome).count();
+    }
+
+    public long countUnderReplicatedArchives() {
+        return archives.countUnderReplicatedArchives();
+    }
+
+    boolean isOpen() {
+        return lab.session().isOpen();
+    }
+
+    boolean hasHealthyStandby() {
+        return lab.config().coordinators().stream()
+                .anyMatch(node -> !node.name().equals(coordinatorName)
+                        && lab.nodes().getHealth(node).healthy());
+    }
+
+    public int countRuns(RunState state) {
+        return Math.toIntExact(lab.store().listRuns(state).count());
+    }
+
+    @Override
+    public void close() {
+        lab.session().closeSession();
+        scheduler.close();
+        maintenanceTasks.forEach(PeriodicTask::close);
+        lab.nodes().close();
+        lab.rollbacks().close();
+    }
+
+    /** A predecessor may have ended between publishing a verdict and updating the run's record. */
+    private static void recordPublications(RunStore store, RegistryClient registry) {
+        for (RunRecord run : store.listRuns(RunState.RUNNING).toList()) {
+            registry.getVerdict(run.getId()).ifPresent(json -> store.recordPublication(Verdict.decodeJson(json)));
+        }
+    }
+}

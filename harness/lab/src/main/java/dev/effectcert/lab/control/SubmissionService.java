@@ -1,0 +1,130 @@
+package dev.effectcert.lab.control;
+
+import dev.effectcert.coordinator.RunIds;
+import dev.effectcert.lab.api.Build;
+import dev.effectcert.lab.api.RunRequest;
+import dev.effectcert.lab.api.RunState;
+import dev.effectcert.lab.api.Submission;
+import dev.effectcert.lab.queue.AgentPool;
+import dev.effectcert.lab.queue.RunSpec;
+import dev.effectcert.plan.HostGroup;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.Profiles;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.config.FieldChecks;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.transport.HttpStatusException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Validates run requests and queues them. Thread-safe. */
+public final class SubmissionService {
+    private static final int MAX_KEY_LENGTH = 128;
+    private static final int MAX_PROFILE_LENGTH = 16 << 10;
+
+    private final LabContext lab;
+    private final FieldChecks checks = new FieldChecks("request");
+
+    SubmissionService(LabContext lab) {
+        this.lab = lab;
+    }
+
+    /** Returns the run's id. Calls are serial, so that concurrent retries queue one run and one plan is in memory. */
+    public synchronized String submitRun(String team, RunRequest request) {
+        String key = request.idempotencyKey();
+        checks.require(
+                key == null || key.length() <= MAX_KEY_LENGTH,
+                "idempotencyKey",
+                "must have at most " + MAX_KEY_LENGTH + " characters");
+        String requestDigest = Sha256.digestBytes(Json.encode(request));
+        RunSpec earlier =
+                key == null ? null : lab.store().findSubmission(team, key).orElse(null);
+        if (earlier != null) {
+            if (!earlier.requestDigest().equals(requestDigest)) {
+                throw new HttpStatusException(
+                        409, "idempotencyKey was used for the different request of run " + earlier.runId());
+            }
+            return earlier.runId();
+        }
+        lab.quota().requireSpace(team, 0);
+        int limit = lab.config().limits().queuedRunsPerTeam();
+        if (lab.store()
+                        .listRuns(RunState.QUEUED)
+                        .filter(run -> run.getTeam().equals(team))
+                        .count()
+                >= limit) {
+            throw new HttpStatusException(429, "team " + team + " has reached the limit of " + limit + " queued runs");
+        }
+        return lab.builds().queueRun(createSpec(team, request, requestDigest)).getId();
+    }
+
+    private RunSpec createSpec(String team, RunRequest request, String requestDigest) {
+        String buildId = Objects.requireNonNullElse(request.buildId(), "");
+        checks.require(Sha256.isDigest(buildId), "buildId", "must be the value that the upload of the build returned");
+        Build build = lab.builds()
+                .findBuild(team, buildId)
+                .orElseThrow(() -> new HttpStatusException(
+                        404,
+                        "team " + team + " has no build with buildId " + buildId
+                                + "; if it has expired, upload it again"));
+        Profile profile = loadProfile(request);
+        long seed = Objects.requireNonNullElseGet(
+                request.seed(), () -> ThreadLocalRandom.current().nextLong(Integer.MAX_VALUE));
+        Manifest manifest = build.manifest();
+        List<Integer> groupSizes = Plan.create(seed, profile, manifest).getGroups().stream()
+                .map(HostGroup::hostCount)
+                .toList();
+        Submission submission = new Submission(
+                team,
+                manifest.name(),
+                manifest.version(),
+                build.buildDigest(),
+                profile.name(),
+                profile.hosts(),
+                profile.steps(),
+                seed);
+        RunSpec spec = new RunSpec(
+                RunIds.generateId(),
+                Instant.now(),
+                1,
+                null,
+                submission,
+                buildId,
+                build.archiveDigest(),
+                lab.store().addProfile(profile),
+                groupSizes,
+                request.idempotencyKey(),
+                requestDigest);
+        checkCapacity(spec);
+        return spec;
+    }
+
+    private Profile loadProfile(RunRequest request) {
+        String yaml = request.profileYaml();
+        if (yaml != null) {
+            checks.require(request.profile() == null, "profile", "must be absent if profileYaml is present");
+            checks.require(
+                    yaml.length() <= MAX_PROFILE_LENGTH,
+                    "profileYaml",
+                    "must have at most " + MAX_PROFILE_LENGTH + " characters");
+            return Profiles.parseYaml("profile", yaml);
+        }
+        String name = Objects.requireNonNullElse(request.profile(), Profiles.CERTIFICATION);
+        checks.require(Profiles.isBuiltIn(name), "profile", "must be one of " + Profiles.BUILT_IN_NAMES);
+        return Profiles.load(name);
+    }
+
+    /** While an agent is down the lab's capacity is unknown, so the run is accepted. */
+    private void checkCapacity(RunSpec spec) {
+        AgentPool pool = lab.nodes().getAgentPool();
+        if (pool.agents().size() == lab.config().agents().size()) {
+            Optional<String> shortage = pool.describeShortage(spec);
+            checks.require(shortage.isEmpty(), "profile", shortage.orElse(""));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package dev.effectcert.lab.daemon;
+
+import dev.effectcert.lab.api.RunState;
+import dev.effectcert.lab.archive.ScratchDirectory;
+import dev.effectcert.lab.config.LabConfig;
+import dev.effectcert.lab.config.LabFile;
+import dev.effectcert.lab.config.NodeConfig;
+import dev.effectcert.lab.control.ActiveLab;
+import dev.effectcert.lab.control.CoordinatorSetup;
+import dev.effectcert.lab.control.LeaderElection;
+import dev.effectcert.lab.credentials.CredentialFiles;
+import dev.effectcert.lab.node.DiskMonitor;
+import dev.effectcert.lab.node.FileDescriptors;
+import dev.effectcert.lab.node.NodeEndpoints;
+import dev.effectcert.lab.node.NodeHealth;
+import dev.effectcert.lab.receipt.ReceiptDirectory;
+import dev.effectcert.lab.server.ApiServer;
+import dev.effectcert.lab.store.ArchiveStore;
+import dev.effectcert.registry.RegistryClient;
+import dev.effectcert.report.SigningKey;
+import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.VertxRuntime;
+import dev.effectcert.verdict.Outcome;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A coordinator process, active or standby. Its disk holds only scratch files and receipts. */
+public final class CoordinatorDaemon {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorDaemon.class);
+    private static final int EVENT_LOOP_COUNT = 8;
+
+    private CoordinatorDaemon() {}
+
+    /** Serves until the thread is interrupted. */
+    public static void runDaemon(LabFile lab, String name, String harnessVersion)
+            throws IOException, InterruptedException {
+        LabConfig config = lab.config();
+        NodeConfig.Coordinator node = lab.selectNode(config.coordinators(), name);
+        FileDescriptors.measureProcess().requireCapacity(name, 0);
+        CredentialFiles credentialFiles = new CredentialFiles(lab);
+        Credentials credentials = credentialFiles.loadCredentials(node);
+        SigningKey signingKey = credentialFiles.loadSigningKey();
+        credentialFiles.requireTokenDigests();
+        Path directory = Files.createDirectories(lab.getDataDirectory(node));
+        Path scratchDirectory = directory.resolve("scratch");
+        Vertx vertx = VertxRuntime.createVertx(EVENT_LOOP_COUNT);
+        try (RegistryClient registry = new RegistryClient(
+                        vertx,
+                        credentials,
+                        config.listRegistryMembers(),
+                        config.limits().outageTimeout());
+                ArchiveStore archives = new ArchiveStore(vertx, credentials, config.listRegistryMembers());
+                DiskMonitor disk = new DiskMonitor(directory, config.limits().outageTimeout(), _ -> {})) {
+            LeaderElection lease = new LeaderElection(
+                    new CoordinatorSetup(
+                            name,
+                            config,
+                            harnessVersion,
+                            vertx,
+                            credentials,
+                            signingKey,
+                            registry,
+                            archives,
+                            scratchDirectory),
+                    disk);
+            try (JsonServer server = new JsonServer(vertx, credentials, node.address());
+                    ApiServer api = new ApiServer(vertx, credentials, node.apiAddress(), credentialFiles, lease)) {
+                ReceiptDirectory.addRoutes(server, directory);
+                NodeEndpoints.addRoutes(
+                        server, credentials, () -> checkHealth(lease, disk), meters -> registerMetrics(meters, lease));
+                // Binding the port shows that no other process of this node uses the scratch directory.
+                server.start();
+                ScratchDirectory.deleteIfExists(scratchDirectory);
+                api.start();
+                LOG.info("{} listens on {}, and serves the API on {}", name, node.address(), node.apiAddress());
+                lease.maintainLease();
+            }
+        }
+    }
+
+    private static NodeHealth checkHealth(LeaderElection lease, DiskMonitor disk) {
+        if (lease.findActiveLab()
+                .flatMap(lab -> lab.getRollbackDetector().findProblem())
+                .isPresent()) {
+            return disk.describeHealth(false, "registry-rolled-back", null);
+        }
+        boolean isHealthy = lease.isRegistryReachable();
+        String role = lease.findActiveLab().isPresent() ? "active" : "standby";
+        return disk.describeHealth(isHealthy, isHealthy ? role : "registry-unreachable", null);
+    }
+
+    private static void registerMetrics(MeterRegistry meters, LeaderElection lease) {
+        createGauge(
+                        "effectcert.coordinator.epoch",
+                        lease,
+                        lab -> lab.getStatus(LabConfig.ADMIN).epoch())
+                .register(meters);
+        createGauge(
+                        "effectcert.nodes.unhealthy",
+                        lease,
+                        lab -> lab.getStatus(LabConfig.ADMIN).nodes().stream()
+                                .filter(node -> !node.healthy())
+                                .count())
+                .register(meters);
+        createGauge("effectcert.archives.under.replicated", lease, ActiveLab::countUnderReplicatedArchives)
+                .register(meters);
+        for (RunState state : RunState.values()) {
+            createGauge("effectcert.runs", lease, lab -> lab.countRuns(state))
+                    .tag("state", state.getCode())
+                    .register(meters);
+        }
+        for (Outcome outcome : Outcome.values()) {
+            createGauge("effectcert.verdicts", lease, lab -> lab.countVerdicts(outcome))
+                    .tag("outcome", outcome.getCode())
+                    .register(meters);
+        }
+    }
+
+    /** The gauge is 0 on a standby, so its sum over the coordinators is the lab's value. */
+    private static Gauge.Builder<?> createGauge(String name, LeaderElection lease, Function<ActiveLab, Number> value) {
+        return Gauge.builder(name, () -> lease.findActiveLab().map(value).orElse(0));
+    }
+}

@@ -1,0 +1,110 @@
+package dev.effectcert.verdict.checker;
+
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Scenario;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.history.Clocks;
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.text.Messages;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Compares the declared {@code ownership} with what became of the steps whose owners a scenario paused at the gate. */
+final class OwnershipKindChecker implements Checker {
+    private final RunHistory history;
+    private final Clocks clocks;
+    private final Manifest manifest;
+    private final FaultCounter faults;
+    private final Map<Integer, Fault> pausesByStep = new HashMap<>();
+
+    OwnershipKindChecker(RunHistory history, FaultCounter faults) {
+        this.history = history;
+        this.faults = faults;
+        clocks = history.clocks();
+        manifest = history.run().manifest();
+        for (Scenario scenario : history.plan().getScenariosAndSpares()) {
+            Fault fault = scenario.fault();
+            if (fault != null && fault.kind() == Fault.Kind.PAUSE && fault.anchor() == Fault.Anchor.AFTER_CLAIM) {
+                pausesByStep.put(fault.step(), fault);
+            }
+        }
+    }
+
+    @Override
+    public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
+        // A step that times out is taken from its owner under either kind.
+        if (manifest.hasConnectionOwnership() && manifest.timings().stepTimeout() == null) {
+            Optional.ofNullable(pausesByStep.get(step.getStep()))
+                    .flatMap(pause -> findLeaseExpiry(step, pause))
+                    .ifPresent(findings);
+        }
+    }
+
+    private Optional<Finding> findLeaseExpiry(StepRecords step, Fault pause) {
+        Recorded<FaultStarted> start =
+                history.log().findFaultEvent(pause, FaultStarted.class).orElse(null);
+        Recorded<FaultHealed> end =
+                history.log().findFaultEvent(pause, FaultHealed.class).orElse(null);
+        List<Recorded<GateEntered>> entries = step.listEvents(GateEntered.class);
+        if (start == null || end == null || start.event().targets().size() != 1) {
+            return Optional.empty();
+        }
+        Sender owner = start.event().targets().getFirst();
+        return step.findEvent(GateEntered.class, entry -> entry.sender().equals(owner))
+                .filter(ownerEntry -> !hasLostConnection(ownerEntry, end))
+                .flatMap(_ -> entries.stream()
+                        .filter(entry -> !entry.event().sender().equals(owner)
+                                && clocks.isBefore(start, entry)
+                                && clocks.isBefore(entry, end))
+                        .findFirst())
+                .map(entry -> Finding.createForStep(
+                        Reason.OWNERSHIP_IS_LEASE,
+                        step.getStep(),
+                        "was taken over by %s while %s was paused with its connections open, which is ownership: lease"
+                                .formatted(Messages.formatSender(entry.event().sender()), Messages.formatSender(owner)),
+                        List.of(start.id(), entry.id())));
+    }
+
+    /** A broker closes the connection of a consumer that misses its heartbeats. */
+    private boolean hasLostConnection(Recorded<GateEntered> ownerEntry, Recorded<FaultHealed> end) {
+        return history.log().listEvents(ConnectionClosed.class).stream()
+                .anyMatch(closure ->
+                        closure.event().sender().equals(ownerEntry.event().sender())
+                                && clocks.isBefore(ownerEntry, closure)
+                                && clocks.isBefore(closure, end));
+    }
+
+    @Override
+    public void checkRun(Consumer<Finding> findings) {
+        if (manifest.hasConnectionOwnership()
+                || manifest.timings().takeoverTimeout() == null
+                || manifest.services().isEmpty()) {
+            return;
+        }
+        List<FaultCounter.Hit> pauses = faults.listHits(Fault.Kind.PAUSE).stream()
+                .filter(hit -> pausesByStep.containsKey(hit.fault().step()))
+                .toList();
+        if (!pauses.isEmpty()
+                && pauses.stream().noneMatch(FaultCounter.Hit::recovered)
+                && faults.listHits(Fault.Kind.CRASH).stream().anyMatch(FaultCounter.Hit::recovered)) {
+            findings.accept(new Finding(
+                    Reason.OWNERSHIP_IS_CONNECTION,
+                    null,
+                    "Steps were taken over after a crash, but from none of %s paused owners, which is ownership: connection."
+                            .formatted(pauses.size()),
+                    pauses.stream().map(FaultCounter.Hit::landing).toList()));
+        }
+    }
+}
