@@ -92,9 +92,13 @@ public record Profile(
      * @param enabled whether any run
      * @param pairsPerFault with how many second faults each single fault is paired
      * @param samplePercent the seeded share of the enumerated experiments that runs
-     *
+     * @param filter if present, only the experiments whose description contains a match of this regular expression run
      */
-    public record Experiments(boolean enabled, int pairsPerFault, int samplePercent) {}
+    public record Experiments(
+            boolean enabled,
+            int pairsPerFault,
+            int samplePercent,
+            @Nullable String filter) {}
 
     /**
      * The windows and timeouts of the harness.

@@ -54,6 +54,7 @@ final class ProfileStrength {
             profile -> profile.races().widths(),
             Profile::timingBounds,
             profile -> profile.findExperiments().map(Profile.Experiments::samplePercent),
+            profile -> profile.findExperiments().map(Profile.Experiments::filter),
             // More skew leaves most hosts idle.
             profile -> profile.load().hotKeySkew(),
             // An overloaded engine stalls, and a stall can explain a repeat.

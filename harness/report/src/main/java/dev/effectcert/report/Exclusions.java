@@ -1,6 +1,7 @@
 package dev.effectcert.report;
 
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.plan.Profile;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.text.Formats;
@@ -29,6 +30,11 @@ final class Exclusions {
                 .filter(settings -> settings.samplePercent() < 100)
                 .ifPresent(settings -> exclusions.add("Every single fault: the profile sampled %s%% of the experiments."
                         .formatted(settings.samplePercent())));
+        run.profile()
+                .findExperiments()
+                .map(Profile.Experiments::filter)
+                .ifPresent(filter -> exclusions.add(
+                        "Experiments that the profile's filter \"%s\" does not match.".formatted(filter)));
         Coverage.Experiments experiments = verdict.coverage().experiments();
         if (experiments != null && experiments.workflowHidden()) {
             exclusions.add(

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 
 /**
@@ -176,8 +177,17 @@ final class ExperimentScheduler {
     private List<Experiment> selectOwn(Trace trace, List<Experiment> experiments) {
         boolean isTracedByEveryAgent = trace.base().injections().isEmpty();
         return experiments.stream()
+                .filter(this::matchesFilter)
                 .filter(experiment -> isSampled(experiment) && (!isTracedByEveryAgent || isOwn(experiment)))
                 .toList();
+    }
+
+    private boolean matchesFilter(Experiment experiment) {
+        String filter = getSettings().filter();
+        return filter == null
+                || Pattern.compile(filter)
+                        .matcher(experiment.describeExperiment())
+                        .find();
     }
 
     private boolean isSampled(Experiment experiment) {

@@ -7,6 +7,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
@@ -193,6 +194,17 @@ class ExperimentSchedulerTest {
         int requiredCount = omitted.size();
         omitted.removeAll(attempts.stream().map(Experiment::describeExperiment).toList());
         assertThat(omitted.size()).as("omitted of %s", requiredCount).isZero();
+    }
+
+    @Test
+    void shouldRunOnlyExperimentsThatMatchFilter() {
+        Profile profile = Profiles.parseYaml("test", "experiments: {filter: '3-step.*pause'}");
+        RunDescription run = new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 1, 1, 1, null);
+
+        assertThat(runJobs(cell, run, 0))
+                .map(Experiment::describeExperiment)
+                .isNotEmpty()
+                .allMatch(description -> description.contains("3-step") && description.contains("pause the host"));
     }
 
     private static RunDescription createRun(int agentCount, @Nullable Experiment replay) {
