@@ -44,6 +44,34 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Dispatch"}}}
       responses:
         "202": {description: Sent without waiting for the executor.}
+  /v1/signals:
+    post:
+      tags: [host]
+      operationId: signalWorkflow
+      description: Needs the signals capability. A repeated signal changes nothing, also after completion.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Signal"}}}
+      responses:
+        "204": {description: The signal is durable.}
+  /v1/schedules:
+    post:
+      tags: [host]
+      operationId: createSchedule
+      description: Needs the schedules capability. Creating an existing scheduleId again, on any host, changes nothing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RecurringSchedule"}}}
+      responses:
+        "204": {description: The schedule is durable.}
+  /v1/schedules/{scheduleId}:
+    delete:
+      tags: [host]
+      operationId: deleteSchedule
+      parameters:
+        - {name: scheduleId, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: "The schedule is deleted, or did not exist. Ticks that were already due may still run."}
   /v1/effects:
     post:
       tags: [gateway]
@@ -92,6 +120,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/GateEntry"}}}
       responses:
         "204": {$ref: "#/components/responses/Released"}
+        "409": {description: "Only with step-retries: the body must fail without an effect, and the engine retries the step."}
         "410": {$ref: "#/components/responses/Sealed"}
         4XX: {$ref: "#/components/responses/Refused"}
 components:
@@ -119,6 +148,27 @@ components:
         payload: {$ref: "#/components/schemas/Payload"}
         dependsOn: {type: array, items: {type: integer}, description: Indexes of earlier steps that must complete first.}
         gated: {type: boolean, description: Whether the body calls the gate.}
+        delayMs: {type: integer, default: 0, description: "With timers: the step is due this long after its dependencies."}
+        awaitsSignal: {type: boolean, default: false, description: "With signals: the step also waits for its signal."}
+    Signal:
+      type: object
+      required: [workflowId, stepIndex]
+      properties:
+        workflowId: {type: string}
+        stepIndex: {type: integer, description: The step that awaits the signal.}
+    RecurringSchedule:
+      type: object
+      required: [scheduleId, periodSeconds, timeZone, startEpochMs, steps]
+      properties:
+        scheduleId: {type: string}
+        periodSeconds: {type: integer, description: "Divides 60. The ticks are those of the cron expression */N * * * * *."}
+        timeZone: {type: string, description: The IANA time zone in which the engine evaluates the trigger.}
+        startEpochMs: {type: integer, format: int64, description: "The due time of the tick of step 0, which has passed."}
+        steps:
+          type: array
+          description: The step of each tick in turn. A tick after the last step does nothing.
+          maxItems: 1000
+          items: {$ref: "#/components/schemas/Step"}
     WorkflowStatus:
       type: object
       required: [completed]

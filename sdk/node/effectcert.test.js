@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { GatewayClient, RefusalError } from "./effectcert.js";
+import { findTickStep, GatewayClient, RefusalError, StepFailureError, serveHost } from "./effectcert.js";
 
 const STEP = { stepToken: "token", payload: "pässword", dependsOn: [], gated: false };
 
@@ -42,6 +42,43 @@ test("does not retry a refusal", async (context) => {
   const { gateway, requests } = await startGateway(context, [410]);
   await assert.rejects(gateway.runStep(STEP, "logical"), RefusalError);
   assert.equal(requests.length, 1);
+});
+
+test("fails the body without an effect when the gate answers 409", async (context) => {
+  const { gateway, requests } = await startGateway(context, [409]);
+  await assert.rejects(gateway.runStep({ ...STEP, gated: true }, "logical"), StepFailureError);
+  assert.equal(requests.length, 1);
+});
+
+test("maps only the ticks of a schedule's steps to a step", () => {
+  const schedule = { scheduleId: "s", periodSeconds: 2, timeZone: "UTC", startEpochMs: 4000, steps: [STEP] };
+  const steps = [3999, 4000, 5999, 6000].map((dueEpochMs) => findTickStep(schedule, dueEpochMs));
+  assert.deepEqual(steps, [undefined, STEP, STEP, undefined]);
+});
+
+test("serves signals and schedules", async (context) => {
+  /** @type {unknown[]} */
+  const calls = [];
+  const recordCall = (/** @type {string} */ name) => async (/** @type {unknown} */ argument) => {
+    calls.push([name, argument]);
+    return undefined;
+  };
+  Object.assign(process.env, { EFFECTCERT_PORT: "0" });
+  const server = serveHost({
+    startWorkflow: recordCall("start"),
+    getStatus: recordCall("status"),
+    executeDispatch: recordCall("dispatch"),
+    signalWorkflow: recordCall("signal"),
+    createSchedule: recordCall("create"),
+    deleteSchedule: recordCall("delete"),
+  });
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  await fetch(`http://127.0.0.1:${port}/v1/signals`, { method: "POST", body: '{"workflowId":"w"}' });
+  await fetch(`http://127.0.0.1:${port}/v1/schedules`, { method: "POST", body: '{"scheduleId":"s"}' });
+  await fetch(`http://127.0.0.1:${port}/v1/schedules/s`, { method: "DELETE" });
+  assert.deepEqual(calls.flat(), ["signal", { workflowId: "w" }, "create", { scheduleId: "s" }, "delete", "s"]);
 });
 
 test("bounds the number of attempts", async (context) => {

@@ -3,7 +3,7 @@ import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
 
-from effectcert import GatewayClient, RefusalError, Step
+from effectcert import GatewayClient, RefusalError, Schedule, Step, StepFailureError, find_tick_step
 
 STEP = Step(stepToken="token", payload="payload", dependsOn=[], gated=False)
 
@@ -40,6 +40,16 @@ class GatewayClientTest(unittest.TestCase):
         gateway, requests = self.start_gateway(410)
         self.assertRaises(RefusalError, gateway.run_step, STEP, "logical")
         self.assertEqual(len(requests), 1)
+
+    def test_fails_the_body_without_an_effect_when_the_gate_answers_409(self) -> None:
+        gateway, requests = self.start_gateway(409)
+        self.assertRaises(StepFailureError, gateway.run_step, {**STEP, "gated": True}, "logical")
+        self.assertEqual(len(requests), 1)
+
+    def test_maps_only_the_ticks_of_a_schedules_steps_to_a_step(self) -> None:
+        schedule = Schedule(scheduleId="s", periodSeconds=2, timeZone="UTC", startEpochMs=4000, steps=[STEP])
+        steps = [find_tick_step(schedule, due_epoch_ms) for due_epoch_ms in (3999, 4000, 5999, 6000)]
+        self.assertEqual(steps, [None, STEP, STEP, None])
 
     def test_bounds_the_number_of_attempts(self) -> None:
         gateway, requests = self.start_gateway(*[503] * 9)

@@ -8,7 +8,7 @@ from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from queue import Empty, LifoQueue
 from threading import Thread
-from typing import Protocol, TypedDict, TypeVar
+from typing import Protocol, TypedDict, TypeVar, runtime_checkable
 from urllib.parse import unquote, urlsplit
 from uuid import uuid4
 
@@ -18,7 +18,12 @@ _SLOW_ACK_TIMEOUT_SECONDS = 60
 _Claim = TypeVar("_Claim")
 
 
-class Step(TypedDict):
+class _OptionalStepFields(TypedDict, total=False):
+    delayMs: int
+    awaitsSignal: bool
+
+
+class Step(_OptionalStepFields):
     stepToken: str
     payload: str
     dependsOn: list[int]
@@ -34,6 +39,19 @@ class Workflow(TypedDict):
 class Dispatch(TypedDict):
     dispatchId: str
     workflow: Workflow
+
+
+class Signal(TypedDict):
+    workflowId: str
+    stepIndex: int
+
+
+class Schedule(TypedDict):
+    scheduleId: str
+    periodSeconds: int
+    timeZone: str
+    startEpochMs: int
+    steps: list[Step]
 
 
 class _OptionalStatusFields(TypedDict, total=False):
@@ -63,8 +81,37 @@ class EngineHost(Protocol):
         """Probe the claim of step 0, and run the step if it won. Each call has its own thread."""
 
 
+@runtime_checkable
+class SignalHost(Protocol):
+    """The additional method of a host with the signals capability."""
+
+    def signal_workflow(self, signal: Signal) -> None:
+        """Return once the signal is durable. Idempotent."""
+
+
+@runtime_checkable
+class ScheduleHost(Protocol):
+    """The additional methods of a host with the schedules capability."""
+
+    def create_schedule(self, schedule: Schedule) -> None:
+        """Return once the schedule is durable. Idempotent."""
+
+    def delete_schedule(self, schedule_id: str) -> None:
+        """End the schedule, if it exists."""
+
+
+class StepFailureError(Exception):
+    """The gate told a step's body to fail. Pass it to the engine like any error of a step, so that it retries."""
+
+
 class RefusalError(Exception):
     """The gateway refused a request, which must not be retried."""
+
+
+def find_tick_step(schedule: Schedule, due_epoch_ms: int) -> Step | None:
+    """Return the step of the tick that was due at due_epoch_ms. A tick without one does nothing."""
+    index = (due_epoch_ms - schedule["startEpochMs"]) // (schedule["periodSeconds"] * 1000)
+    return schedule["steps"][index] if 0 <= index < len(schedule["steps"]) else None
 
 
 def get_service_port(service: str) -> int:
@@ -160,6 +207,8 @@ class GatewayClient:
         self._idle_connections.put(connection)
         if response.status >= 300:
             message = f"POST {path} returned {response.status}: {content!r}"
+            if response.status == 409:
+                raise StepFailureError(message)
             raise OSError(message) if response.status == 429 or response.status >= 500 else RefusalError(message)
 
     def _take_idle_connection(self) -> HTTPConnection | None:
@@ -210,7 +259,16 @@ def _route_request(host: EngineHost, route: str, body: bytes) -> tuple[int, Mapp
     if route == "POST /v1/dispatches":
         Thread(target=host.execute_dispatch, args=[json.loads(body)], daemon=True).start()
         return 202, {}
-    prefix, _, workflow_id = route.rpartition("/")
-    if prefix == "GET /v1/workflows" and (status := host.get_status(unquote(workflow_id))):
+    if route == "POST /v1/signals" and isinstance(host, SignalHost):
+        host.signal_workflow(json.loads(body))
+        return 200, {}
+    if route == "POST /v1/schedules" and isinstance(host, ScheduleHost):
+        host.create_schedule(json.loads(body))
+        return 200, {}
+    prefix, _, resource_id = route.rpartition("/")
+    if prefix == "DELETE /v1/schedules" and isinstance(host, ScheduleHost):
+        host.delete_schedule(unquote(resource_id))
+        return 200, {}
+    if prefix == "GET /v1/workflows" and (status := host.get_status(unquote(resource_id))):
         return 200, status
     return 404, {}

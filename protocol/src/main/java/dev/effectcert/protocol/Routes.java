@@ -5,6 +5,8 @@ public final class Routes {
     public static final String HEALTH = "/v1/health";
     public static final String WORKFLOWS = "/v1/workflows";
     public static final String DISPATCHES = "/v1/dispatches";
+    public static final String SIGNALS = "/v1/signals";
+    public static final String SCHEDULES = "/v1/schedules";
 
     public static final String EFFECTS = "/v1/effects";
     public static final String CLAIM_ENTRIES = "/v1/claim-entries";

@@ -1,5 +1,6 @@
 package dev.effectcert.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -7,5 +8,18 @@ import java.util.List;
  *
  * @param dependsOn indexes of the earlier steps that must complete first; without the parallel-branches capability,
  *     always the previous step alone
+ * @param delayMs with the timers capability, the step is due this long after its dependencies have completed
+ * @param awaitsSignal with the signals capability, the step runs only once its {@link Signal} has arrived
  */
-public record Step(String stepToken, String payload, List<Integer> dependsOn, boolean gated) {}
+public record Step(
+        String stepToken,
+        String payload,
+        List<Integer> dependsOn,
+        boolean gated,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int delayMs,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsSignal) {
+    /** Creates a step that waits for nothing but its dependencies. */
+    public Step(String stepToken, String payload, List<Integer> dependsOn, boolean gated) {
+        this(stepToken, payload, dependsOn, gated, 0, false);
+    }
+}

@@ -19,7 +19,8 @@ class OpenApiTest {
 
     @Test
     void shouldDescribeExactlyTheRoutes() throws IllegalAccessException {
-        List<String> expected = new ArrayList<>(List.of(Routes.WORKFLOWS + "/{workflowId}"));
+        List<String> expected =
+                new ArrayList<>(List.of(Routes.WORKFLOWS + "/{workflowId}", Routes.SCHEDULES + "/{scheduleId}"));
         for (Field route : Routes.class.getFields()) {
             expected.add((String) route.get(null));
         }
@@ -33,6 +34,10 @@ class OpenApiTest {
                         Workflow.class,
                         Routes.DISPATCHES,
                         Dispatch.class,
+                        Routes.SIGNALS,
+                        Signal.class,
+                        Routes.SCHEDULES,
+                        RecurringSchedule.class,
                         Routes.EFFECTS,
                         Effect.class,
                         Routes.CLAIM_ENTRIES,
@@ -67,8 +72,19 @@ class OpenApiTest {
 
     private static void assertSchemaMatches(JsonNode node, JavaType type) {
         JsonNode schema = resolveReference(node);
-        Map<Class<?>, String> typeNames =
-                Map.of(String.class, "string", boolean.class, "boolean", Integer.class, "integer", List.class, "array");
+        Map<Class<?>, String> typeNames = Map.of(
+                String.class,
+                "string",
+                boolean.class,
+                "boolean",
+                Integer.class,
+                "integer",
+                int.class,
+                "integer",
+                long.class,
+                "integer",
+                List.class,
+                "array");
         assertThat(schema.path("type").asText())
                 .as("%s", type)
                 .isEqualTo(typeNames.getOrDefault(type.getRawClass(), "object"));

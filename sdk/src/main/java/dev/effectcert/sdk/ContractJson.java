@@ -8,6 +8,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import dev.effectcert.protocol.Dispatch;
 import dev.effectcert.protocol.Effect;
+import dev.effectcert.protocol.RecurringSchedule;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
@@ -77,6 +79,21 @@ final class ContractJson {
                 convertWorkflow(getField(dispatch, "workflow", Map.class)));
     }
 
+    static Signal decodeSignal(byte[] json) throws IOException {
+        Object signal = decodeTree(json);
+        return new Signal(getField(signal, "workflowId", String.class), getField(signal, "stepIndex", Integer.class));
+    }
+
+    static RecurringSchedule decodeSchedule(byte[] json) throws IOException {
+        Object schedule = decodeTree(json);
+        return new RecurringSchedule(
+                getField(schedule, "scheduleId", String.class),
+                getField(schedule, "periodSeconds", Integer.class),
+                getField(schedule, "timeZone", String.class),
+                getField(schedule, "startEpochMs", Number.class).longValue(),
+                convertSteps(schedule));
+    }
+
     private static byte[] encodeObject(FieldWriter writer) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (JsonGenerator generator = FACTORY.createGenerator(output)) {
@@ -90,8 +107,16 @@ final class ContractJson {
     }
 
     private static Workflow convertWorkflow(@Nullable Object workflow) throws JsonParseException {
+        List<Step> steps = convertSteps(workflow);
+        return new Workflow(
+                getField(workflow, "workflowId", String.class),
+                getField(workflow, "awaitsDispatch", Boolean.class),
+                steps);
+    }
+
+    private static List<Step> convertSteps(@Nullable Object parent) throws JsonParseException {
         List<Step> steps = new ArrayList<>();
-        for (Object step : getField(workflow, "steps", List.class)) {
+        for (Object step : getField(parent, "steps", List.class)) {
             List<Integer> dependencies = new ArrayList<>();
             for (Object dependency : getField(step, "dependsOn", List.class)) {
                 dependencies.add(castValue(dependency, "dependsOn", Integer.class));
@@ -100,12 +125,15 @@ final class ContractJson {
                     getField(step, "stepToken", String.class),
                     getField(step, "payload", String.class),
                     dependencies,
-                    getField(step, "gated", Boolean.class)));
+                    getField(step, "gated", Boolean.class),
+                    hasField(step, "delayMs") ? getField(step, "delayMs", Integer.class) : 0,
+                    hasField(step, "awaitsSignal") && getField(step, "awaitsSignal", Boolean.class)));
         }
-        return new Workflow(
-                getField(workflow, "workflowId", String.class),
-                getField(workflow, "awaitsDispatch", Boolean.class),
-                steps);
+        return steps;
+    }
+
+    private static boolean hasField(@Nullable Object object, String name) {
+        return object instanceof Map<?, ?> fields && fields.containsKey(name);
     }
 
     private static <T> T getField(@Nullable Object object, String name, Class<T> type) throws JsonParseException {

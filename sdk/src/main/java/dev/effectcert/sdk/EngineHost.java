@@ -1,6 +1,8 @@
 package dev.effectcert.sdk;
 
 import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.RecurringSchedule;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import java.util.Optional;
@@ -21,4 +23,19 @@ public interface EngineHost {
      * harness already has its response.
      */
     void dispatchStep(Dispatch dispatch);
+
+    /** Returns once {@code signal} is durable. A repeated signal, also after completion, must change nothing. */
+    default void signalWorkflow(Signal signal) {
+        throw new UnsupportedOperationException("the signals capability needs signalWorkflow");
+    }
+
+    /** Returns once {@code schedule} is durable. Creating it again, on any host, must change nothing. */
+    default void createSchedule(RecurringSchedule schedule) {
+        throw new UnsupportedOperationException("the schedules capability needs createSchedule");
+    }
+
+    /** Ends a schedule, if it exists. Ticks that were already due may still run. */
+    default void deleteSchedule(String scheduleId) {
+        throw new UnsupportedOperationException("the schedules capability needs deleteSchedule");
+    }
 }

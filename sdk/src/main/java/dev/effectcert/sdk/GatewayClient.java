@@ -54,7 +54,11 @@ public class GatewayClient implements AutoCloseable {
         pipeline = transport == Transport.PIPELINED ? new EffectPipeline(address, headers, ackTimeout) : null;
     }
 
-    /** Runs the test step's body, which waits at the gate if {@code step} is gated, and returns its execution id. */
+    /**
+     * Runs the test step's body, which waits at the gate if {@code step} is gated, and returns its execution id.
+     *
+     * @throws StepFailureException if the gate tells the body to fail, which needs the step-retries capability
+     */
     public String runStepBody(Step step) {
         String executionId = createExecutionId(step);
         if (step.gated()) {
@@ -171,7 +175,10 @@ public class GatewayClient implements AutoCloseable {
         if (!response.isSuccessful()) {
             String message = "POST " + path + " returned " + response.statusCode() + ": " + response.body();
             if (response.statusCode() >= 500 || response.statusCode() == 429) {
-                throw new IOException(message);
+                throw new RetryableStatusException(message, response.statusCode());
+            }
+            if (response.statusCode() == 409) {
+                throw new StepFailureException(message);
             }
             throw new GatewayException(message, null);
         }

@@ -31,6 +31,7 @@ public final class HostServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 1024;
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
     private static final String STATUS_PREFIX = Routes.WORKFLOWS + "/";
+    private static final String SCHEDULE_PREFIX = Routes.SCHEDULES + "/";
 
     private final ServerSocket listener;
     private final EngineHost host;
@@ -116,7 +117,7 @@ public final class HostServer implements AutoCloseable {
     }
 
     private ClassicHttpResponse routeRequest(String method, String path, byte[] body) throws IOException {
-        String route = method + " " + (path.startsWith(STATUS_PREFIX) ? STATUS_PREFIX : path);
+        String route = method + " " + removeId(path);
         return switch (route) {
             case "GET " + Routes.HEALTH -> {
                 host.checkHealth();
@@ -132,8 +133,27 @@ public final class HostServer implements AutoCloseable {
                 Thread.startVirtualThread(() -> host.dispatchStep(dispatch));
                 yield createEmptyResponse(202);
             }
+            case "POST " + Routes.SIGNALS -> {
+                host.signalWorkflow(ContractJson.decodeSignal(body));
+                yield new BasicClassicHttpResponse(204);
+            }
+            case "POST " + Routes.SCHEDULES -> {
+                host.createSchedule(ContractJson.decodeSchedule(body));
+                yield new BasicClassicHttpResponse(204);
+            }
+            case "DELETE " + SCHEDULE_PREFIX -> {
+                host.deleteSchedule(path.substring(SCHEDULE_PREFIX.length()));
+                yield new BasicClassicHttpResponse(204);
+            }
             default -> createErrorResponse(404, "no route for " + route);
         };
+    }
+
+    private static String removeId(String path) {
+        if (path.startsWith(STATUS_PREFIX)) {
+            return STATUS_PREFIX;
+        }
+        return path.startsWith(SCHEDULE_PREFIX) ? SCHEDULE_PREFIX : path;
     }
 
     private ClassicHttpResponse createStatusResponse(String workflowId) {

@@ -96,6 +96,29 @@ class GatewayClientTest {
     }
 
     @Test
+    void shouldExposeRetryableStatus() {
+        statusCodes.add(429);
+
+        try (GatewayClient client = createClient(LONG_TIMEOUT)) {
+            assertThatThrownBy(() -> client.attemptDelivery(EFFECT, LONG_TIMEOUT))
+                    .isInstanceOfSatisfying(
+                            RetryableStatusException.class,
+                            e -> assertThat(e.getStatusCode()).isEqualTo(429));
+        }
+    }
+
+    @Test
+    void shouldFailBodyWhenGateAnswersConflict() {
+        statusCodes.add(409);
+
+        try (GatewayClient client = createClient(LONG_TIMEOUT)) {
+            assertThatThrownBy(() -> client.runStepBody(new Step("token", "", List.of(), true)))
+                    .isInstanceOf(StepFailureException.class);
+        }
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
     void shouldNotRetryRefusal() {
         statusCodes.add(410);
         try (GatewayClient client = createClient(LONG_TIMEOUT)) {

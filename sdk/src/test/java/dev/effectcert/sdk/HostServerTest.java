@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 import dev.effectcert.protocol.Dispatch;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Routes;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
@@ -27,8 +29,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class HostServerTest implements EngineHost {
-    private static final Workflow WORKFLOW =
-            new Workflow("first", true, List.of(new Step("token", "", List.of(), false)));
+    private static final Workflow WORKFLOW = new Workflow(
+            "first",
+            true,
+            List.of(new Step("token", "", List.of(), false), new Step("next", "", List.of(0), true, 250, true)));
 
     private final List<Object> calls = new CopyOnWriteArrayList<>();
     private final Semaphore dispatchPermits = new Semaphore(0);
@@ -48,6 +52,21 @@ class HostServerTest implements EngineHost {
     public void dispatchStep(Dispatch dispatch) {
         dispatchPermits.acquireUninterruptibly();
         calls.add(dispatch);
+    }
+
+    @Override
+    public void signalWorkflow(Signal signal) {
+        calls.add(signal);
+    }
+
+    @Override
+    public void createSchedule(RecurringSchedule schedule) {
+        calls.add(schedule);
+    }
+
+    @Override
+    public void deleteSchedule(String scheduleId) {
+        calls.add(scheduleId);
     }
 
     @BeforeEach
@@ -79,6 +98,20 @@ class HostServerTest implements EngineHost {
     }
 
     @Test
+    void shouldServeSignalsAndSchedules() throws Exception {
+        Signal signal = new Signal("first", 1);
+        RecurringSchedule schedule =
+                new RecurringSchedule("ticks", 2, "Asia/Kathmandu", 1_800_000_000_000L, WORKFLOW.steps());
+
+        assertThat(List.of(
+                        sendRequest(Routes.SIGNALS, signal),
+                        sendRequest(Routes.SCHEDULES, schedule),
+                        sendRequest("DELETE", Routes.SCHEDULES + "/ticks", HttpRequest.BodyPublishers.noBody())))
+                .allMatch(response -> response.statusCode() == 204);
+        assertThat(calls).containsExactly(signal, schedule, "ticks");
+    }
+
+    @Test
     void shouldNameMissingField() throws Exception {
         HttpResponse<String> response = sendRequest(Routes.WORKFLOWS, Map.of("workflowId", "first"));
         assertThat(response.statusCode()).isEqualTo(400);
@@ -93,12 +126,17 @@ class HostServerTest implements EngineHost {
     }
 
     private HttpResponse<String> sendRequest(String path, Object body) throws Exception {
+        return body == null
+                ? sendRequest("GET", path, HttpRequest.BodyPublishers.noBody())
+                : sendRequest("POST", path, HttpRequest.BodyPublishers.ofByteArray(Json.encode(body)));
+    }
+
+    private HttpResponse<String> sendRequest(String method, String path, HttpRequest.BodyPublisher body)
+            throws Exception {
         HttpRequest.Builder request = HttpRequest.newBuilder(
                         URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path))
-                .timeout(Duration.ofSeconds(30));
-        if (body != null) {
-            request.POST(HttpRequest.BodyPublishers.ofByteArray(Json.encode(body)));
-        }
+                .timeout(Duration.ofSeconds(30))
+                .method(method, body);
         try (HttpClient client = HttpClient.newHttpClient()) {
             return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
         }

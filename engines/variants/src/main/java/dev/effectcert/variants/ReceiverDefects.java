@@ -6,6 +6,7 @@ import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.host.StepRunner;
 import dev.effectcert.reference.store.Delivery;
 import dev.effectcert.sdk.GatewayException;
+import dev.effectcert.sdk.RetryableStatusException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -27,9 +28,8 @@ final class ReceiverDefects {
         }
     }
 
-    /** The gateway's client gives the status only in the message. */
     static boolean hasStatus(Exception failure, int status) {
-        return String.valueOf(failure.getMessage()).contains(" returned " + status);
+        return failure instanceof RetryableStatusException response && response.getStatusCode() == status;
     }
 
     /** Takes 429, like any client error, for a permanent rejection, and completes the step. */
