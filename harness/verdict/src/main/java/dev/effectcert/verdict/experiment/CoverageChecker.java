@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.experiment;
 
+import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
@@ -16,6 +17,7 @@ import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,17 +35,21 @@ import java.util.stream.Collectors;
 /** Checks that every workflow was traced and that every required experiment landed. */
 final class CoverageChecker {
     private final RunDescription run;
-    private final List<CellEvidence> cells;
+    private final int cellCount;
+    private final Map<Class<?>, List<EvidenceRecord>> recordsByType;
     private final List<Recorded<AgentDropped>> drops;
 
     CoverageChecker(RunDescription run, List<CellEvidence> cells) {
         this.run = run;
-        this.cells = cells;
+        cellCount = cells.size();
+        recordsByType = cells.stream()
+                .flatMap(cell -> cell.getRecords().stream())
+                .collect(Collectors.groupingBy(record -> record.event().getClass()));
         drops = listEvents(AgentDropped.class).stream().distinct().toList();
     }
 
     boolean isDropped(int agent) {
-        return drops.stream().anyMatch(drop -> drop.event().agent() == agent);
+        return RunHistory.isDropped(run, drops, agent);
     }
 
     /** Maps each planned experiment to whether a pass needs it. */
@@ -194,7 +200,7 @@ final class CoverageChecker {
                 .filter(trace -> trace.base().injections().isEmpty())
                 .toList();
         return new Coverage.Experiments(
-                cells.size(),
+                cellCount,
                 counter.applyAsInt(ExperimentResult::isRequired),
                 counter.applyAsInt(result -> result.isRequired() && result.hasLanded()),
                 counter.applyAsInt(result -> result.isRequired() && result.isCovered() && !result.hasLanded()),
@@ -211,9 +217,7 @@ final class CoverageChecker {
     }
 
     private <E extends Event> List<Recorded<E>> listEvents(Class<E> type) {
-        return cells.stream()
-                .flatMap(cell -> cell.getRecords().stream())
-                .filter(record -> type.isInstance(record.event()))
+        return recordsByType.getOrDefault(type, List.of()).stream()
                 .map(record -> new Recorded<>(record.id(), record.timeNs(), type.cast(record.event())))
                 .toList();
     }

@@ -7,6 +7,7 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -55,9 +56,14 @@ public record RunHistory(
 
     /** Returns whether {@code agent} held only cells, and the others took over its experiments. */
     public boolean isDropped(int agent) {
+        return isDropped(run, log.listEvents(AgentDropped.class), agent);
+    }
+
+    /** Of {@code drops}, only the records of agent 0 count. */
+    public static boolean isDropped(RunDescription run, List<Recorded<AgentDropped>> drops, int agent) {
         return run.isCellAgent(agent)
-                && log.listEvents(AgentDropped.class, 0).stream()
-                        .anyMatch(drop -> drop.event().agent() == agent);
+                && drops.stream()
+                        .anyMatch(drop -> drop.getAgent() == 0 && drop.event().agent() == agent);
     }
 
     /** Returns the record that shows the workflow of {@code step} complete. */
