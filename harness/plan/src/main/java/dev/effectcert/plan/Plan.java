@@ -255,6 +255,14 @@ public final class Plan {
         return timings.takeoverTimeout() == null ? timings.recoveryDeadline() : getOverrunTime();
     }
 
+    /**
+     * Returns how long a live owner is held at its gate. {@code takeoverTimeout} is only a lower bound of the lease, so only {@code
+     * recoveryDeadline} is sure to outlast it.
+     */
+    public Duration getLiveOwnerHold() {
+        return ScenarioHold.createForLiveOwner(manifest.timings()).duration();
+    }
+
     /** Longer ack delays and stalls are recorded. Shorter ones are well within the engine's timeouts. */
     public Duration getStallThreshold() {
         return settings.thresholds().stall();

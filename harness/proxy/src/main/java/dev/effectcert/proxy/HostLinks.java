@@ -1,6 +1,5 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.plan.Partition;
 import dev.effectcert.proxy.framing.DetectingFramer;
 import dev.effectcert.proxy.framing.Framer;
 import dev.effectcert.proxy.framing.MessageSplitter;
@@ -43,7 +42,7 @@ public final class HostLinks {
     /** Presents the messages on the outgoing connections of {@code host} to {@code holds}. */
     record Intercepted(int host, MessageHolds holds) {}
 
-    private record ActivePartition(Partition scope, Runnable onHeld) {}
+    private record ActivePartition(Set<Flow> flows, Runnable onHeld) {}
 
     HostLinks(EventLoop eventLoop, LinkSettings settings, LoopbackSockets sockets, @Nullable Intercepted intercepted) {
         this.intercepted = intercepted;
@@ -85,8 +84,8 @@ public final class HostLinks {
      *
      * @param onHeld runs on the event loop whenever the partition holds data or the end of a connection
      */
-    public CompletableFuture<Void> startPartition(Partition partition, Runnable onHeld) {
-        return CompletableFuture.runAsync(() -> this.partition = new ActivePartition(partition, onHeld), eventLoop);
+    public CompletableFuture<Void> startPartition(Set<Flow> flows, Runnable onHeld) {
+        return CompletableFuture.runAsync(() -> partition = new ActivePartition(flows, onHeld), eventLoop);
     }
 
     /**
@@ -204,13 +203,13 @@ public final class HostLinks {
 
         @Override
         public boolean isHeld(Connection connection, boolean fromClient) {
-            return (partition != null && kind.isHeldBy(partition.scope(), fromClient))
+            return (partition != null && partition.flows().contains(kind.getFlow(fromClient)))
                     || (!fromClient && replyHold != null && replyHold.isHolding(connection));
         }
 
         @Override
         public void onHeld(boolean fromClient) {
-            if (partition != null && kind.isHeldBy(partition.scope(), fromClient)) {
+            if (partition != null && partition.flows().contains(kind.getFlow(fromClient))) {
                 partition.onHeld().run();
             }
         }

@@ -1,24 +1,18 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.plan.Partition;
-
 /** What a link of a host carries. */
 public enum LinkKind {
-    SERVICE(Partition.Target.SERVICES),
-    CLAIM(Partition.Target.SERVICES),
-    OUTGOING_PEER(Partition.Target.PEERS),
+    SERVICE,
+    CLAIM,
+    OUTGOING_PEER,
     /** The only kind on which the host is the server. */
-    INCOMING_PEER(Partition.Target.PEERS);
+    INCOMING_PEER;
 
-    private final Partition.Target target;
-
-    LinkKind(Partition.Target target) {
-        this.target = target;
-    }
-
-    boolean isHeldBy(Partition partition, boolean fromClient) {
-        boolean fromHost = fromClient != (this == INCOMING_PEER);
-        return (partition.target() == target || partition.target() == Partition.Target.ALL)
-                && partition.direction() != (fromHost ? Partition.Direction.TO_HOST : Partition.Direction.FROM_HOST);
+    Flow getFlow(boolean fromClient) {
+        return switch (this) {
+            case SERVICE, CLAIM -> fromClient ? Flow.TO_SERVICES : Flow.FROM_SERVICES;
+            case OUTGOING_PEER -> fromClient ? Flow.TO_PEERS : Flow.FROM_PEERS;
+            case INCOMING_PEER -> fromClient ? Flow.FROM_PEERS : Flow.TO_PEERS;
+        };
     }
 }

@@ -6,9 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.Partition;
-import dev.effectcert.plan.Partition.Direction;
-import dev.effectcert.plan.Partition.Target;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.proxy.monitor.LinkMonitor;
 import io.netty.util.NetUtil;
@@ -16,6 +13,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,7 +94,7 @@ class HostLinksTest {
     @Test
     void shouldReportOnlyTrafficThatThePartitionHolds() throws IOException {
         AtomicInteger heldCount = new AtomicInteger();
-        links.startPartition(new Partition(Target.SERVICES, Direction.TO_HOST), heldCount::incrementAndGet)
+        links.startPartition(Set.of(Flow.FROM_SERVICES), heldCount::incrementAndGet)
                 .join();
 
         forwardText(client, server, "request");

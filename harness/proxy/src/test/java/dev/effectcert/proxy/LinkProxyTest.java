@@ -11,9 +11,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
-import dev.effectcert.plan.Partition;
-import dev.effectcert.plan.Partition.Direction;
-import dev.effectcert.plan.Partition.Target;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.EnvironmentVariables;
@@ -110,8 +107,7 @@ class LinkProxyTest {
             try (Socket server = listener.accept()) {
                 client.shutdownOutput();
                 assertThat(server.getInputStream().read()).isEqualTo(-1);
-                links.startPartition(new Partition(Target.SERVICES, Direction.TO_HOST), () -> {})
-                        .join();
+                links.startPartition(Set.of(Flow.FROM_SERVICES), () -> {}).join();
                 // This is more than a pipe holds, so the host's agent stops reading.
                 server.getOutputStream().write(new byte[byteCount - 1]);
                 Thread.sleep(forwardingDelay);
@@ -156,9 +152,9 @@ class LinkProxyTest {
     void shouldHoldOnlyThePartitionedDirection() throws IOException {
         try (Socket client = connectLink(links, SERVICE_PORT);
                 Socket server = listener.accept()) {
-            assertPartition(links, new Partition(Target.SERVICES, Direction.FROM_HOST), client, server);
-            assertPartition(links, new Partition(Target.ALL, Direction.TO_HOST), server, client);
-            links.startPartition(new Partition(Target.PEERS, Direction.BOTH), () -> {})
+            assertPartition(links, Set.of(Flow.TO_SERVICES), client, server);
+            assertPartition(links, Set.of(Flow.FROM_SERVICES, Flow.FROM_PEERS), server, client);
+            links.startPartition(Set.of(Flow.TO_PEERS, Flow.FROM_PEERS), () -> {})
                     .join();
             assertForwarded(client, server);
         }
@@ -166,7 +162,7 @@ class LinkProxyTest {
 
     @Test
     void shouldDeliverTheHeldRequestOfAHostThatHasDisconnected() throws IOException {
-        links.startPartition(new Partition(Target.SERVICES, Direction.BOTH), () -> {})
+        links.startPartition(Set.of(Flow.TO_SERVICES, Flow.FROM_SERVICES), () -> {})
                 .join();
         try (Socket client = connectLink(links, SERVICE_PORT)) {
             writeText(client, "commit");
@@ -182,8 +178,7 @@ class LinkProxyTest {
     void shouldPushBackAndLoseNothing() throws Exception {
         byte[] payload = new byte[96 << 20];
         new Random(1).nextBytes(payload);
-        links.startPartition(new Partition(Target.SERVICES, Direction.FROM_HOST), () -> {})
-                .join();
+        links.startPartition(Set.of(Flow.TO_SERVICES), () -> {}).join();
         try (Socket client = connectLink(links, SERVICE_PORT);
                 Socket server = listener.accept()) {
             FutureTask<Void> write = new FutureTask<>(() -> {
@@ -290,9 +285,9 @@ class LinkProxyTest {
             assertArrives(client, "HTTP/1.1 200 OK\r\n\r\n");
             try (Socket peer = listener.accept()) {
                 assertArrives(peer, "early");
-                assertPartition(links, new Partition(Target.PEERS, Direction.FROM_HOST), client, peer);
-                assertPartition(peerLinks, new Partition(Target.PEERS, Direction.TO_HOST), client, peer);
-                assertPartition(peerLinks, new Partition(Target.PEERS, Direction.FROM_HOST), peer, client);
+                assertPartition(links, Set.of(Flow.TO_PEERS), client, peer);
+                assertPartition(peerLinks, Set.of(Flow.FROM_PEERS), client, peer);
+                assertPartition(peerLinks, Set.of(Flow.TO_PEERS), peer, client);
             }
         }
     }
@@ -360,9 +355,9 @@ class LinkProxyTest {
         }
     }
 
-    private static void assertPartition(HostLinks target, Partition partition, Socket heldSender, Socket receiver)
+    private static void assertPartition(HostLinks target, Set<Flow> flows, Socket heldSender, Socket receiver)
             throws IOException {
-        target.startPartition(partition, () -> {}).join();
+        target.startPartition(flows, () -> {}).join();
         writeText(heldSender, "held");
         assertForwarded(receiver, heldSender);
         assertNothingArrives(receiver);

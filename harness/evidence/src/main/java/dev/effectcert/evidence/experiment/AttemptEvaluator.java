@@ -106,8 +106,21 @@ final class AttemptEvaluator {
         return switch (action) {
             case DELAY_MESSAGE, RACE_POLLS, STAGGER_POLLS -> MessageHeld.class;
             case DROP_MESSAGE, RESET_CONNECTIONS -> ConnectionsReset.class;
-            case CRASH_HOST, STOP_HOST, PAUSE_HOST, PARTITION_HOST, RESTART_OTHER_HOST, CRASH_SERVICES, WITHHOLD_ACK ->
-                FaultDeclared.class;
+            case CRASH_HOST,
+                    STOP_HOST,
+                    STOP_HOST_BEFORE_ACK,
+                    STOP_OTHER_HOST,
+                    PARTITION_FROM_ALL,
+                    PARTITION_FROM_PEERS,
+                    HOLD_INCOMING_TRAFFIC,
+                    HOLD_SERVICE_REQUESTS,
+                    HOLD_RECEIVER_REQUESTS,
+                    LOSE_REPLIES,
+                    PAUSE_HOST,
+                    PARTITION_HOST,
+                    RESTART_OTHER_HOST,
+                    CRASH_SERVICES,
+                    WITHHOLD_ACK -> FaultDeclared.class;
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 AttemptRefused.class;
             case WITHHOLD_ALL_ACKS -> AckAnomaly.class;
@@ -121,8 +134,10 @@ final class AttemptEvaluator {
         if (hasEvent(event -> event instanceof FaultLanded landing && landing.fault() == fault.id())) {
             return Status.LANDED;
         }
-        // These two are confirmed only by traffic, which the engine need not send.
-        boolean needsTraffic = fault.kind() == Fault.Kind.PARTITION || fault.kind() == Fault.Kind.WITHHELD_ACK;
+        // These are confirmed only by traffic, which the engine need not send.
+        boolean needsTraffic = fault.kind() == Fault.Kind.PARTITION
+                || fault.kind() == Fault.Kind.WITHHELD_ACK
+                || fault.kind() == Fault.Kind.LOST_REPLY;
         return needsTraffic && hasEvent(new FaultSkipped(fault.id(), SkipReason.NOT_CONFIRMED)::equals)
                 ? Status.INAPPLICABLE
                 : Status.ACTION_NOT_APPLIED;

@@ -34,6 +34,11 @@ public interface Action {
     /** Called, whatever the status was, until it returns true: the fault has then ended and is recorded. */
     boolean healAction();
 
+    /** Returns false if the executions at their gates must continue into the fault, as soon as it is confirmed. */
+    default boolean holdsOwners() {
+        return true;
+    }
+
     /** Returns whether every execution must wait at its gate for now. Not called once the action is healed. */
     default boolean holdsGates() {
         return false;

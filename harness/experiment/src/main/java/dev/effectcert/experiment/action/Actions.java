@@ -3,6 +3,8 @@ package dev.effectcert.experiment.action;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.experiment.cell.HostFault;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.experiment.ActionKind;
 
@@ -12,7 +14,7 @@ public final class Actions {
 
     public static Action applyAction(ActionKind kind, ActionContext context) {
         Cell cell = context.cell();
-        int host = context.getHost();
+
         int step = context.getStep();
         CellWorkflow workflow = context.workflow().getDeclaration();
         return switch (kind) {
@@ -20,12 +22,22 @@ public final class Actions {
             case DROP_MESSAGE -> new DropMessage(context);
             case RACE_POLLS -> new RacePolls(context, /* isStaggered= */ false);
             case STAGGER_POLLS -> new RacePolls(context, /* isStaggered= */ true);
-            case CRASH_HOST -> new ProcessFault(cell.crashHost(host, step));
-            case STOP_HOST -> new ProcessFault(cell.stopHost(host, step));
-            case PAUSE_HOST -> new ProcessFault(cell.pauseHost(host, step));
-            case PARTITION_HOST -> new ProcessFault(cell.partitionHost(host, choosePartition(cell), step));
+            case CRASH_HOST -> new ProcessFault(context.injectFault(Fault.Kind.CRASH, null));
+            case STOP_HOST -> new ProcessFault(context.injectFault(Fault.Kind.STOP, null));
+            case STOP_HOST_BEFORE_ACK -> new StopBeforeAck(context);
+            case PAUSE_HOST -> new ProcessFault(context.injectFault(Fault.Kind.PAUSE, null));
+            case PARTITION_HOST -> new ProcessFault(context.injectFault(Fault.Kind.PARTITION, choosePartition(cell)));
+            case PARTITION_FROM_ALL -> holdTraffic(context, Partition.Target.ALL, Partition.Direction.BOTH);
+            case PARTITION_FROM_PEERS -> holdTraffic(context, Partition.Target.PEERS, Partition.Direction.BOTH);
+            case HOLD_INCOMING_TRAFFIC -> holdTraffic(context, Partition.Target.ALL, Partition.Direction.TO_HOST);
+            case HOLD_SERVICE_REQUESTS ->
+                holdTraffic(context, Partition.Target.SERVICES, Partition.Direction.FROM_HOST);
+            case HOLD_RECEIVER_REQUESTS ->
+                holdTraffic(context, Partition.Target.WITNESS, Partition.Direction.FROM_HOST);
+            case LOSE_REPLIES -> new LoseReplies(context);
             case RESET_CONNECTIONS -> new ResetConnections(context);
-            case RESTART_OTHER_HOST -> new ProcessFault(cell.crashHost(chooseOtherHost(cell, host), step));
+            case RESTART_OTHER_HOST -> endOtherHost(context, Fault.Kind.CRASH);
+            case STOP_OTHER_HOST -> endOtherHost(context, Fault.Kind.STOP);
             case CRASH_SERVICES -> new ProcessFault(cell.crashServices(step));
             case ANSWER_UNAVAILABLE -> new RefuseAttempt(context, Refusal.UNAVAILABLE);
             case ANSWER_TOO_MANY_REQUESTS -> new RefuseAttempt(context, Refusal.TOO_MANY_REQUESTS);
@@ -45,6 +57,17 @@ public final class Actions {
         boolean hasServices = !cell.getManifest().services().isEmpty();
         return new Partition(
                 hasServices ? Partition.Target.SERVICES : Partition.Target.PEERS, Partition.Direction.BOTH);
+    }
+
+    private static Action holdTraffic(ActionContext context, Partition.Target target, Partition.Direction direction) {
+        return new ProcessFault(
+                context.injectFault(Fault.Kind.PARTITION, new Partition(target, direction)), /* holdsOwners= */ false);
+    }
+
+    private static Action endOtherHost(ActionContext context, Fault.Kind kind) {
+        int host = chooseOtherHost(context.cell(), context.getHost());
+        return new ProcessFault(context.cell()
+                .injectFault(new HostFault(kind, host, Fault.Anchor.WORKFLOW_STARTED, context.getStep(), null)));
     }
 
     private static int chooseOtherHost(Cell cell, int host) {

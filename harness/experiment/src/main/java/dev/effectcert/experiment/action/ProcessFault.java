@@ -4,7 +4,11 @@ import dev.effectcert.experiment.cell.CellFault;
 import java.util.concurrent.CompletableFuture;
 
 /** A crash, stop, pause or partition, which the cell applies and records. */
-record ProcessFault(CellFault fault) implements Action {
+record ProcessFault(CellFault fault, boolean holdsOwners) implements Action {
+    ProcessFault(CellFault fault) {
+        this(fault, true);
+    }
+
     @Override
     public Status confirmAction() {
         CompletableFuture<Boolean> application = fault.getApplication();

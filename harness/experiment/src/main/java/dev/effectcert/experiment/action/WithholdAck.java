@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class WithholdAck implements Action {
     private final ActionContext context;
     private @Nullable ProcessFault fault;
+    private @Nullable PendingResponse withheldAck;
 
     WithholdAck(ActionContext context) {
         this.context = context;
@@ -19,6 +20,7 @@ final class WithholdAck implements Action {
         if (fault != null) {
             return false;
         }
+        withheldAck = ack;
         fault = new ProcessFault(context.cell().withholdAck(attempt.sender(), attempt.step(), ack));
         return true;
     }
@@ -26,6 +28,13 @@ final class WithholdAck implements Action {
     @Override
     public Status confirmAction() {
         return Objects.requireNonNull(fault).confirmAction();
+    }
+
+    /** If {@code ackTimeout} is understated, closing the connection early would bypass the engine's timeout path. */
+    @Override
+    public boolean isReadyToHeal() {
+        return !Objects.requireNonNull(withheldAck).isConnectionOpen()
+                || context.workflow().isCompleted();
     }
 
     @Override

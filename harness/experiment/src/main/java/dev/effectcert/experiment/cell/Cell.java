@@ -3,7 +3,6 @@ package dev.effectcert.experiment.cell;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.gateway.PendingResponse;
-import dev.effectcert.plan.Partition;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.message.Interception;
@@ -41,7 +40,7 @@ public interface Cell {
     /** Sends one start request, even if {@code workflow} has started. Completes with whether {@code host} accepted it. */
     CompletableFuture<Boolean> submitWorkflow(CellWorkflow workflow, int host);
 
-    /** Sends one dispatch request, whose claim entry is answered at once. Completes with whether {@code host} accepted it. */
+    /** Sends one dispatch request. Completes with whether {@code host} accepted it. */
     CompletableFuture<Boolean> dispatchWorkflow(CellWorkflow workflow, int host);
 
     /**
@@ -56,15 +55,8 @@ public interface Cell {
     /** Returns whether {@code host} is ready and under no fault. */
     boolean isHostAvailable(int host);
 
-    /** Sends SIGKILL. Healing restarts the host. Here and below, {@code step} is the step under test. */
-    CellFault crashHost(int host, int step);
-
-    /** Sends SIGTERM. Healing waits for the exit, for at most {@code recoveryDeadline}, and restarts the host. */
-    CellFault stopHost(int host, int step);
-
-    CellFault pauseHost(int host, int step);
-
-    CellFault partitionHost(int host, Partition partition, int step);
+    /** A withheld ack and a reset have their own methods. */
+    CellFault injectFault(HostFault fault);
 
     /** Sends SIGKILL to every service. Healing restarts them. */
     CellFault crashServices(int step);

@@ -9,7 +9,6 @@ import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.Partition;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
@@ -17,8 +16,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Declares, applies and heals the faults on a cell's processes. Thread-safe. */
@@ -36,23 +36,36 @@ final class CellFaults {
         this.agent = agent;
     }
 
-    CellFault applyHostFault(
-            Fault.Kind kind,
-            int hostIndex,
-            @Nullable Partition partition,
-            int step,
-            Function<Host, AppliedFault> appliedFault) {
-        Host host = deployment.getHost(hostIndex);
-        return injectFault(kind, List.of(host), partition, step, () -> List.of(appliedFault.apply(host)));
+    CellFault applyHostFault(HostFault request, BiFunction<Fault, Host, AppliedFault> applier) {
+        Host host = deployment.getHost(request.host());
+        Fault.Role role = request.anchor() == Fault.Anchor.WORKFLOW_STARTED ? Fault.Role.HOST_SET : Fault.Role.EXECUTOR;
+        return injectFault(
+                id -> new Fault(
+                        id,
+                        request.kind(),
+                        request.anchor(),
+                        role,
+                        agent,
+                        request.step(),
+                        List.of(request.host()),
+                        request.partition(),
+                        0),
+                fault -> List.of(applier.apply(fault, host)));
     }
 
     CellFault crashServices(int step) {
         return injectFault(
-                Fault.Kind.CRASH,
-                List.of(),
-                null,
-                step,
-                () -> deployment.getServices().reversed().stream()
+                id -> new Fault(
+                        id,
+                        Fault.Kind.CRASH,
+                        Fault.Anchor.WORKFLOW_STARTED,
+                        Fault.Role.SERVICES,
+                        agent,
+                        step,
+                        List.of(),
+                        null,
+                        0),
+                _ -> deployment.getServices().reversed().stream()
                         .map(service -> AppliedFault.crashProcess(service.getIncarnation()))
                         .toList());
     }
@@ -62,30 +75,16 @@ final class CellFaults {
         faults.stream().map(CellFault::healFault).toList().forEach(Waits::awaitResult);
     }
 
-    /** A fault on no {@code hosts} is one on the services. */
     private synchronized CellFault injectFault(
-            Fault.Kind kind,
-            List<Host> hosts,
-            @Nullable Partition partition,
-            int step,
-            Supplier<List<AppliedFault>> appliedFaults) {
-        Fault fault = new Fault(
-                faults.size(),
-                kind,
-                Fault.Anchor.WORKFLOW_STARTED,
-                hosts.isEmpty() ? Fault.Role.SERVICES : Fault.Role.HOST_SET,
-                agent,
-                step,
-                hosts.stream().map(Host::getIndex).toList(),
-                partition,
-                0);
+            IntFunction<Fault> factory, Function<Fault, List<AppliedFault>> applier) {
+        Fault fault = factory.apply(faults.size());
         recorder.recordEvent(new FaultDeclared(fault));
-        faults.add(new InjectedFault(fault.id(), tasks.forkCall(() -> applyFault(fault, hosts, appliedFaults))));
+        faults.add(new InjectedFault(fault.id(), tasks.forkCall(() -> applyFault(fault, applier))));
         return faults.getLast();
     }
 
-    private Optional<ActiveFault> applyFault(
-            Fault fault, List<Host> hosts, Supplier<List<AppliedFault>> appliedFaults) {
+    private Optional<ActiveFault> applyFault(Fault fault, Function<Fault, List<AppliedFault>> applier) {
+        List<Host> hosts = fault.hosts().stream().map(deployment::getHost).toList();
         FaultLog log = new FaultLog(recorder, List.of(fault));
         List<? extends Supervisor> targets = hosts.isEmpty() ? deployment.getServices() : hosts;
         List<? extends Supervisor> reserved =
@@ -96,8 +95,8 @@ final class CellFaults {
             return Optional.empty();
         }
         log.recordStart(fault.id(), hosts.stream().map(Host::getSender).toList());
-        return Optional.of(
-                new ActiveFault(fault, targets, appliedFaults.get(), /* wasAnchorHeld= */ false, log, tasks));
+        boolean wasAnchorHeld = fault.role() == Fault.Role.EXECUTOR;
+        return Optional.of(new ActiveFault(fault, targets, applier.apply(fault), wasAnchorHeld, log, tasks));
     }
 
     private final class InjectedFault implements CellFault {

@@ -19,13 +19,19 @@ final class CellHooks implements GatewayHooks {
     private final DispatchTable dispatches;
     private volatile CellListener listener = new CellListener() {};
 
-    CellHooks(Recorder recorder, DispatchTable dispatches) {
+    CellHooks(Recorder recorder) {
         this.recorder = recorder;
-        this.dispatches = dispatches;
+        dispatches = new DispatchTable(recorder);
     }
 
     void setListener(CellListener listener) {
         this.listener = listener;
+    }
+
+    /** Registers and records a dispatch whose claim entry goes to the listener, and returns its id. */
+    String addDispatch(int step, int host) {
+        return dispatches.addUnracedDispatch(
+                step, host, (sender, release) -> listener.onClaimEntry(sender, step, release));
     }
 
     @Override

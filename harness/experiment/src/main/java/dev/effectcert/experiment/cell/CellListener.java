@@ -8,6 +8,11 @@ import java.util.Optional;
 
 /** Receives the gateway requests of a cell's hosts. Methods are called concurrently on event loops, and must not block. */
 public interface CellListener {
+    /** Called after the entry is recorded. The executor claims {@code step} once {@code release} has run. */
+    default void onClaimEntry(Sender sender, int step, Runnable release) {
+        release.run();
+    }
+
     /** Called after the entry is recorded. If {@code response} is sent after this call, the cell records the opening. */
     default void onGateEntry(Sender sender, int step, String executionId, PendingResponse response) {
         response.sendResponse();

@@ -5,7 +5,6 @@ import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
-import dev.effectcert.experiment.race.DispatchTable;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.workflow.WorkflowFactory;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -30,7 +29,7 @@ final class CellWorkflows {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Recorder recorder;
-    private final DispatchTable dispatches;
+    private final CellHooks hooks;
     private final int agent;
     private final IntFunction<String> tokens;
     private final IntFunction<String> payloads;
@@ -58,13 +57,9 @@ final class CellWorkflows {
 
     /** {@code tokens} and {@code payloads} take the index of a step. */
     CellWorkflows(
-            Recorder recorder,
-            DispatchTable dispatches,
-            int agent,
-            IntFunction<String> tokens,
-            IntFunction<String> payloads) {
+            Recorder recorder, CellHooks hooks, int agent, IntFunction<String> tokens, IntFunction<String> payloads) {
         this.recorder = recorder;
-        this.dispatches = dispatches;
+        this.hooks = hooks;
         this.agent = agent;
         this.tokens = tokens;
         this.payloads = payloads;
@@ -107,7 +102,7 @@ final class CellWorkflows {
     boolean dispatchWorkflow(CellWorkflow workflow, Host host) {
         State state = states.get(workflow.index());
         return callHost(state, host, client -> {
-                    String dispatchId = dispatches.addUnracedDispatch(workflow.firstStep(), host.getIndex());
+                    String dispatchId = hooks.addDispatch(workflow.firstStep(), host.getIndex());
                     client.sendDispatch(new Dispatch(dispatchId, state.wireForm));
                     return true;
                 })

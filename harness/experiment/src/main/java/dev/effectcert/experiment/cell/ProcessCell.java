@@ -8,7 +8,6 @@ import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.fault.AppliedFault;
-import dev.effectcert.experiment.race.DispatchTable;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.gateway.DeploymentGateway;
@@ -16,7 +15,6 @@ import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
-import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.WorkflowStatus;
@@ -63,8 +61,8 @@ final class ProcessCell implements Cell, AutoCloseable {
         });
         Recorder recorder = gateway.getRecorder();
         recorder.recordEvent(new CellStarted(HOST_COUNT));
-        DispatchTable dispatches = new DispatchTable(recorder);
-        hooks = new CellHooks(recorder, dispatches);
+
+        hooks = new CellHooks(recorder);
         gateway.setHooks(hooks);
         deployment =
                 new Deployment(context.describeDeployment("cell-" + number + "-", gateway, tasks), launcher, _ -> null);
@@ -74,7 +72,7 @@ final class ProcessCell implements Cell, AutoCloseable {
         Plan emptyPlan = plan.createCellPlan(
                 new HostGroup(agent, 0, HOST_COUNT), List.of(), List.of(), Collections.emptySortedSet());
         workflows = new CellWorkflows(
-                recorder, dispatches, agent, step -> tokens.mintCellToken(number, step), emptyPlan::getPayload);
+                recorder, hooks, agent, step -> tokens.mintCellToken(number, step), emptyPlan::getPayload);
         faults = new CellFaults(recorder, deployment, tasks, agent);
     }
 
@@ -186,36 +184,9 @@ final class ProcessCell implements Cell, AutoCloseable {
     }
 
     @Override
-    public CellFault crashHost(int host, int step) {
+    public CellFault injectFault(HostFault fault) {
         return faults.applyHostFault(
-                Fault.Kind.CRASH, host, null, step, target -> AppliedFault.crashProcess(target.getIncarnation()));
-    }
-
-    @Override
-    public CellFault stopHost(int host, int step) {
-        Duration gracePeriod = getManifest().timings().recoveryDeadline();
-        return faults.applyHostFault(
-                Fault.Kind.STOP,
-                host,
-                null,
-                step,
-                target -> AppliedFault.stopProcess(target.getIncarnation(), gracePeriod));
-    }
-
-    @Override
-    public CellFault pauseHost(int host, int step) {
-        return faults.applyHostFault(
-                Fault.Kind.PAUSE, host, null, step, target -> AppliedFault.pauseProcess(target.getIncarnation()));
-    }
-
-    @Override
-    public CellFault partitionHost(int host, Partition partition, int step) {
-        return faults.applyHostFault(
-                Fault.Kind.PARTITION,
-                host,
-                partition,
-                step,
-                target -> AppliedFault.partitionHost(host, target.getLinks(), partition, gateway));
+                fault, (declared, host) -> AppliedFault.applyToHost(declared, host, plan, gateway));
     }
 
     @Override
@@ -228,11 +199,8 @@ final class ProcessCell implements Cell, AutoCloseable {
         boolean wasSenderWaiting = ack.isConnectionOpen();
         CompletableFuture<Boolean> withheld = new CompletableFuture<>();
         CellFault fault = faults.applyHostFault(
-                Fault.Kind.WITHHELD_ACK,
-                sender.host(),
-                null,
-                step,
-                _ -> new AppliedFault(withheld, () -> {
+                new HostFault(Fault.Kind.WITHHELD_ACK, sender.host(), Fault.Anchor.EFFECT_STORED, step, null),
+                (_, _) -> new AppliedFault(withheld, () -> {
                     ack.closeConnection();
                     withheld.complete(wasSenderWaiting);
                 }));

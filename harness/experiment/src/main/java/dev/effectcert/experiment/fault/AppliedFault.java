@@ -2,11 +2,17 @@ package dev.effectcert.experiment.fault;
 
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.gateway.DeploymentGateway;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.proxy.Flow;
 import dev.effectcert.proxy.HostLinks;
 import dev.effectcert.supervisor.engine.Incarnation;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,12 +26,28 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
         this(CompletableFuture.completedFuture(confirmed), undo);
     }
 
+    /** Applies a fault of any kind but {@code WITHHELD_ACK}. */
+    public static AppliedFault applyToHost(Fault fault, Host host, Plan plan, DeploymentGateway gateway) {
+        return switch (fault.kind()) {
+            case CRASH -> crashProcess(host.getIncarnation());
+            case STOP ->
+                stopProcess(host.getIncarnation(), plan.getManifest().timings().recoveryDeadline());
+            case PAUSE -> pauseProcess(host.getIncarnation());
+            case PARTITION ->
+                partitionHost(host.getIndex(), host.getLinks(), Objects.requireNonNull(fault.partition()), gateway);
+            case LOST_REPLY -> discardReply(host, fault.anchor() == Fault.Anchor.CLAIM_ENTRY, plan.getSettleTime());
+            case RESET -> resetConnections(host.getLinks());
+            case WITHHELD_ACK ->
+                throw new IllegalArgumentException("a fault of kind " + fault.kind() + " needs its ack");
+        };
+    }
+
     public static AppliedFault crashProcess(Incarnation incarnation) {
         return new AppliedFault(incarnation.killProcess(), () -> {});
     }
 
     /** The grace period begins with the undo, so that no process is killed for waiting at a gate. */
-    public static AppliedFault stopProcess(Incarnation incarnation, Duration gracePeriod) {
+    private static AppliedFault stopProcess(Incarnation incarnation, Duration gracePeriod) {
         return new AppliedFault(incarnation.terminateProcess(), () -> {
             if (!incarnation.awaitExit(gracePeriod)) {
                 incarnation.ensureExited();
@@ -33,7 +55,7 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
         });
     }
 
-    public static AppliedFault pauseProcess(Incarnation incarnation) {
+    private static AppliedFault pauseProcess(Incarnation incarnation) {
         return new AppliedFault(incarnation.pauseProcess(), incarnation::resumeProcess);
     }
 
@@ -45,14 +67,30 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
         if (partition.target() == Partition.Target.WITNESS || partition.target() == Partition.Target.ALL) {
             gateway.partitionHost(host, partition.direction(), onHeld);
         }
-        Waits.awaitResult(links.startPartition(partition, onHeld));
+        Waits.awaitResult(links.startPartition(selectFlows(partition), onHeld));
         return new AppliedFault(heldTraffic, () -> {
             Waits.awaitResult(CompletableFuture.allOf(links.heal(), gateway.healHost(host)));
             heldTraffic.complete(false);
         });
     }
 
-    static AppliedFault discardReply(Host host, boolean onClaimLink, Duration duration) {
+    static Set<Flow> selectFlows(Partition partition) {
+        Set<Flow> flows = switch (partition.target()) {
+            case SERVICES -> EnumSet.of(Flow.TO_SERVICES, Flow.FROM_SERVICES);
+            case PEERS -> EnumSet.of(Flow.TO_PEERS, Flow.FROM_PEERS);
+            case WITNESS -> EnumSet.noneOf(Flow.class);
+            case ALL -> EnumSet.allOf(Flow.class);
+        };
+        flows.retainAll(
+                switch (partition.direction()) {
+                    case FROM_HOST -> EnumSet.of(Flow.TO_SERVICES, Flow.TO_PEERS);
+                    case TO_HOST -> EnumSet.of(Flow.FROM_SERVICES, Flow.FROM_PEERS);
+                    case BOTH -> EnumSet.allOf(Flow.class);
+                });
+        return flows;
+    }
+
+    private static AppliedFault discardReply(Host host, boolean onClaimLink, Duration duration) {
         HostLinks links = host.getLinks();
         return new AppliedFault(
                 Waits.awaitResult(links.armLostReply(onClaimLink, duration)).discarded(),

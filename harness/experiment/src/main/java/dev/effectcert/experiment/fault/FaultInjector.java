@@ -10,7 +10,6 @@ import dev.effectcert.plan.Partition;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.Waits;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Applies faults whose anchors have occurred. A host or service is under one fault at a time. Thread-safe. */
@@ -76,23 +75,8 @@ public final class FaultInjector {
     }
 
     private AppliedFault applyFault(Fault fault, Host host, Breakpoint anchor) {
-        return switch (fault.kind()) {
-            case CRASH -> AppliedFault.crashProcess(host.getIncarnation());
-            case STOP ->
-                AppliedFault.stopProcess(
-                        host.getIncarnation(),
-                        context.plan().getManifest().timings().recoveryDeadline());
-            case PAUSE -> AppliedFault.pauseProcess(host.getIncarnation());
-            case PARTITION ->
-                AppliedFault.partitionHost(
-                        host.getIndex(), host.getLinks(), Objects.requireNonNull(fault.partition()), context.gateway());
-            case LOST_REPLY ->
-                AppliedFault.discardReply(
-                        host,
-                        fault.anchor() == Fault.Anchor.CLAIM_ENTRY,
-                        context.plan().getSettleTime());
-            case RESET -> AppliedFault.resetConnections(host.getLinks());
-            case WITHHELD_ACK -> AppliedFault.withholdAck(anchor);
-        };
+        return fault.kind() == Fault.Kind.WITHHELD_ACK
+                ? AppliedFault.withholdAck(anchor)
+                : AppliedFault.applyToHost(fault, host, context.plan(), context.gateway());
     }
 }

@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.interpreter;
 
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
@@ -11,6 +12,7 @@ import dev.effectcert.experiment.action.Actions;
 import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Release;
 import java.time.Duration;
@@ -31,6 +33,8 @@ final class ActiveInjection {
         FINISHED
     }
 
+    private record HeldAck(PendingResponse response, Stopwatch age) {}
+
     private final int index;
     private final Injection injection;
     private final ActionContext context;
@@ -40,6 +44,7 @@ final class ActiveInjection {
     private final Stopwatch stateAge;
     private final List<Gate> ownerGates;
     private @Nullable Gate awaitedGate;
+    private @Nullable HeldAck successorAck;
     private Runnable triggerRelease = () -> {};
     private State state = State.APPLYING;
 
@@ -69,7 +74,7 @@ final class ActiveInjection {
     }
 
     boolean isTimeCritical() {
-        return isApplying() || (!isHealed() && action.holdsGates());
+        return isApplying() || successorAck != null || (!isHealed() && action.holdsGates());
     }
 
     boolean isHealed() {
@@ -85,7 +90,7 @@ final class ActiveInjection {
     }
 
     void observeGate(Gate gate) {
-        if (awaitedGate != null || (state != State.APPLYING && state != State.IN_EFFECT)) {
+        if (awaitedGate != null || !isUnreleased()) {
             return;
         }
         if (injection.release() == Release.SUCCESSOR_AT_GATE) {
@@ -97,6 +102,19 @@ final class ActiveInjection {
         } else if (injection.release() == Release.NEXT_STEP_AT_GATE && gate.step() > stepAtPoint) {
             awaitedGate = gate;
         }
+    }
+
+    /** Returns whether this injection or its action takes over {@code ack}. */
+    boolean takeAck(Attempt attempt, PendingResponse ack) {
+        if (injection.release() == Release.SUCCESSOR_AT_EFFECT && successorAck == null && isUnreleased()) {
+            successorAck = new HeldAck(ack, context.startStopwatch());
+            return true;
+        }
+        return !isHealed() && action.takeAck(attempt, ack);
+    }
+
+    private boolean isUnreleased() {
+        return state == State.APPLYING || state == State.IN_EFFECT;
     }
 
     /** The host at the point can itself go on to the gate, if the action does not stop it. It then does so promptly. */
@@ -114,7 +132,8 @@ final class ActiveInjection {
         if (!isHealed() && action.holdsGates()) {
             return true;
         }
-        boolean holdsOwners = !injection.release().awaitsEvent() || isApplying() || state == State.IN_EFFECT;
+        boolean holdsOwners =
+                action.holdsOwners() ? !injection.release().awaitsEvent() || isUnreleased() : isApplying();
         return !isFinished() && (gate.equals(awaitedGate) || (holdsOwners && ownerGates.contains(gate)));
     }
 
@@ -127,6 +146,12 @@ final class ActiveInjection {
         }
         if (state == State.HEALING && action.healAction()) {
             enterState(State.OBSERVING);
+        }
+        if (successorAck != null
+                && !isUnreleased()
+                && successorAck.age().hasReached(context.times().getSettleTime())) {
+            successorAck.response().sendResponse();
+            successorAck = null;
         }
         if (state == State.OBSERVING && stateAge.hasReached(getObservationTime())) {
             enterState(State.FINISHED);
@@ -155,6 +180,10 @@ final class ActiveInjection {
                 && switch (injection.release()) {
                     case AT_ONCE -> true;
                     case PAST_TIMEOUTS -> stateAge.hasReached(times.getExpiryTime());
+                    // The engine itself has replaced the owner, and a longer wait would outlast the successor's
+                    // ackTimeout.
+                    case SUCCESSOR_AT_EFFECT ->
+                        successorAck != null || context.workflow().isCompleted();
                     // The fault began between the point and its confirmation, so both durations must be unambiguous.
                     case SUCCESSOR_AT_GATE, NEXT_STEP_AT_GATE, COMPLETION ->
                         (awaitedGate != null || context.workflow().isCompleted())
@@ -171,6 +200,7 @@ final class ActiveInjection {
     private Duration getObservationTime() {
         boolean hasLiveOwner = context.background().isHoldingGates()
                 || (!injection.release().awaitsEvent()
+                        && action.holdsOwners()
                         && ownerGates.stream()
                                 .anyMatch(gate -> gate.sender()
                                         .equals(context.cell()

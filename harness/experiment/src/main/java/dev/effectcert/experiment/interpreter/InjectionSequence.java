@@ -1,7 +1,9 @@
 package dev.effectcert.experiment.interpreter;
 
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.experiment.action.Action;
 import dev.effectcert.experiment.action.ActionContext;
+import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import java.util.ArrayList;
@@ -44,6 +46,11 @@ final class InjectionSequence {
 
     Stream<ActiveInjection> streamStarted() {
         return started.stream();
+    }
+
+    /** Returns whether an injection takes over {@code ack}. The latest is asked first. */
+    boolean offerAck(Attempt attempt, PendingResponse ack) {
+        return started.reversed().stream().anyMatch(injection -> injection.takeAck(attempt, ack));
     }
 
     /** Asks the actions that are not yet healed, latest first, until one answers. */

@@ -21,6 +21,7 @@ import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
@@ -67,8 +68,9 @@ final class Interpreter implements CellListener, MessageInterceptor {
         this.times = times;
         this.isTraced = isTraced;
         injections = new InjectionSequence(experiment.injections());
-        boolean awaitsDispatch = experiment.injections().stream()
-                .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
+        boolean awaitsDispatch = experiment.precondition() == Precondition.CONTENDED
+                || experiment.injections().stream()
+                        .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
         holds = new MessageHolds(cell, idleTraffic);
         workflow = new TestedWorkflow(cell, experiment.workflow(), awaitsDispatch);
         background = new BackgroundWorkflows(cell);
@@ -131,9 +133,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
         if (!hasStarted || hasEnded) {
             return Decision.PASS;
         }
+        Trigger trigger = new Trigger(cell.getSender(message.host()), message, null);
         Optional<ActiveInjection> started = passPoints(
-                matcher.matchMessage(message, workflow.getEffectCount()),
-                new Trigger(cell.getSender(message.host()), message, null));
+                        matcher.matchMessage(message, workflow.getEffectCount()), trigger)
+                .or(() -> findAckPoint(message).flatMap(point -> passPoints(List.of(point), trigger)));
         Decision decision = injections
                 .offerToActions(action ->
                         Optional.of(action.interceptMessage(message)).filter(result -> result != Decision.PASS))
@@ -145,6 +148,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
             return holds.holdMessage(message);
         }
         return decision;
+    }
+
+    @Override
+    public synchronized void onClaimEntry(Sender sender, int step, Runnable release) {
+        Optional<ActiveInjection> started = isTestedStep(step) && isAwaited(Point.CLAIM)
+                ? passPoints(List.of(Point.CLAIM), new Trigger(sender))
+                : Optional.empty();
+        started.ifPresentOrElse(injection -> injection.setTriggerRelease(release), release);
     }
 
     @Override
@@ -185,11 +196,21 @@ final class Interpreter implements CellListener, MessageInterceptor {
             sinceProgress.restart();
         }
         Optional<ActiveInjection> started = passAttempt(Point.Kind.EFFECT, attempt);
-        if (injections
-                .offerToActions(action -> Optional.of(action).filter(_ -> action.takeAck(attempt, ack)))
-                .isEmpty()) {
+        if (injections.offerAck(attempt, ack)) {
+            notifyAll();
+        } else {
             started.ifPresentOrElse(injection -> injection.setTriggerRelease(ack::sendResponse), ack::sendResponse);
         }
+    }
+
+    /** Returns the awaited point, if it is the one after an ack and {@code message} reaches it. */
+    private Optional<Point> findAckPoint(Message message) {
+        return injections
+                .findNextPoint()
+                .filter(point -> point.kind() == Point.Kind.ACK
+                        && point.step() < workflow.getEffectCount()
+                        && message.kind() == Message.Kind.REPLY
+                        && message.host() == lastExecutor);
     }
 
     private boolean isTestedStep(int step) {
@@ -229,7 +250,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private ActiveInjection startInjection(Trigger trigger) {
         entryAges.clear();
         notifyAll();
-        return injections.startNext(new ActionContext(cell, times, holds, workflow, background, trigger));
+        return injections.startNext(new ActionContext(
+                cell,
+                times,
+                holds,
+                workflow,
+                background,
+                injections.findNextPoint().orElseThrow(),
+                trigger));
     }
 
     private boolean holdsGate(Gate gate) {
@@ -261,7 +289,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** A status request can share a statement with a claim, so none is sent while the engine's own messages matter. */
     private void advanceClient() {
         if (!injections.isApplying()) {
-            workflow.advanceSubmission(times.getReactionTime());
+            workflow.advanceSubmission(times.getSettleTime());
         }
         boolean awaitsMessage = injections
                 .findNextPoint()

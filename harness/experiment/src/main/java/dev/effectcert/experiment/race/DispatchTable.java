@@ -36,9 +36,10 @@ public final class DispatchTable {
                 .ifPresent(racer -> racer.reportClaim(sender, result.won(), response));
     }
 
-    /** Registers and records a dispatch whose claim entry is answered at once, and returns its id. */
-    public String addUnracedDispatch(int step, int host) {
-        return addDispatch(step, host, NO_RACE, (racer, _) -> racer.releaseEntry(), () -> {})
+    /** Registers and records a dispatch, and returns its id. {@code onEntry} gets what answers its claim entry. */
+    public String addUnracedDispatch(int step, int host, BiConsumer<Sender, Runnable> onEntry) {
+        return addDispatch(
+                        step, host, NO_RACE, (racer, sender) -> onEntry.accept(sender, racer::releaseEntry), () -> {})
                 .getDispatchId();
     }
 

@@ -10,7 +10,9 @@ import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.cell.HostFault;
 import dev.effectcert.experiment.interpreter.FakeCell.Response;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
@@ -32,17 +34,68 @@ class ActionsTest {
         "PAUSE_HOST, pause 1",
         "PARTITION_HOST, partition 1",
         "RESTART_OTHER_HOST, crash 2",
+        "STOP_OTHER_HOST, stop 2",
         "CRASH_SERVICES, crash services",
         "WITHHOLD_ACK, withhold 1"
     })
     void shouldKeepProcessFaultUntilItsRelease(ActionKind action, String expectedCall) {
         FakeCell cell = new FakeCell(new Injection(EFFECT, action, Release.PAST_TIMEOUTS));
-        cell.storeEffect(1, 0);
+        cell.storeEffect(1, 0).isOpen = false;
 
         cell.advanceClock(3490);
         assertThat(cell.calls).contains(expectedCall).doesNotContain("heal " + expectedCall);
         cell.advanceClock(10);
         assertThat(cell.calls).contains("heal " + expectedCall);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PARTITION_HOST, held", "PARTITION_FROM_ALL, sent", "HOLD_RECEIVER_REQUESTS, sent", "LOSE_REPLIES, sent"
+    })
+    void shouldLetOwnerContinueIntoFaultOnItsTraffic(ActionKind action, String expectedGateState) {
+        FakeCell cell = new FakeCell(new Injection(GATE, action, Release.COMPLETION));
+        FakeCell.Response gate = cell.enterGate(1, 0);
+        assertThat(gate.state).isEqualTo("held");
+
+        cell.advanceClock(10);
+
+        assertThat(gate.state).isEqualTo(expectedGateState);
+        assertThat(cell.faults).map(HostFault::anchor).containsExactly(Fault.Anchor.AFTER_CLAIM);
+    }
+
+    @Test
+    void shouldWithholdAckWhileSenderWaits() {
+        FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.WITHHOLD_ACK, Release.PAST_TIMEOUTS));
+        FakeCell.Response ack = cell.storeEffect(1, 0);
+
+        cell.advanceClock(6000);
+        assertThat(cell.calls).doesNotContain("heal withhold 1");
+        ack.isOpen = false;
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("heal withhold 1");
+    }
+
+    @Test
+    void shouldDelayOnlyAcksOfDrainingHost() {
+        FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.STOP_HOST_BEFORE_ACK, Release.PAST_TIMEOUTS));
+        List<FakeCell.Response> acks = List.of(cell.storeEffect(1, 0), cell.storeEffect(1, 0), cell.storeEffect(2, 0));
+
+        cell.advanceClock(3490);
+        assertThat(cell.calls).contains("stop 1");
+        assertThat(acks).map(ack -> ack.state).containsExactly("held", "held", "sent");
+        cell.advanceClock(10);
+        assertThat(acks).map(ack -> ack.state).containsOnly("sent");
+    }
+
+    @Test
+    void shouldRepeatSubmissionUntilOneHostAccepts() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE));
+        cell.unavailableHosts.addAll(List.of(0, 1, 2));
+        cell.enterGate(0, 0);
+        cell.unavailableHosts.clear();
+
+        cell.advanceClock(1000);
+
+        assertThat(cell.calls).filteredOn("submit 0 to 2"::equals).hasSize(2);
     }
 
     @Test
@@ -119,7 +172,7 @@ class ActionsTest {
     void shouldRepeatDispatchUntilSecondStepRuns() {
         FakeCell cell = new FakeCell(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE));
         cell.enterGate(0, 0);
-        cell.advanceClock(600);
+        cell.advanceClock(300);
         cell.enterGate(1, 1);
         cell.advanceClock(2000);
 

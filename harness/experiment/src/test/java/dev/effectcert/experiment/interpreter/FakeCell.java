@@ -9,11 +9,11 @@ import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.cell.CellFault;
 import dev.effectcert.experiment.cell.CellListener;
 import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.experiment.cell.HostFault;
 import dev.effectcert.experiment.cell.WorkflowSpec;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.gateway.PendingResponse;
-import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.Experiment;
@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -66,6 +67,7 @@ final class FakeCell implements Cell, Interception {
     /** What the experiment asked of the cell, such as "pause 1", "heal pause 1" and "submit 0 to 2". */
     final List<String> calls = new ArrayList<>();
 
+    final List<HostFault> faults = new ArrayList<>();
     final List<Message> heldMessages = new ArrayList<>();
     final List<List<String>> releasedRounds = new ArrayList<>();
     final List<CellWorkflow> workflows = new ArrayList<>();
@@ -79,10 +81,11 @@ final class FakeCell implements Cell, Interception {
 
     static final class Response implements PendingResponse {
         String state = "held";
+        boolean isOpen = true;
 
         @Override
         public boolean isConnectionOpen() {
-            return true;
+            return isOpen;
         }
 
         @Override
@@ -106,7 +109,7 @@ final class FakeCell implements Cell, Interception {
     }
 
     FakeCell(Precondition precondition, Injection... injections) {
-        idleTraffic.addIdleMessage(createRequest(0, "poll"));
+        idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
         Experiment experiment = new Experiment(WorkflowShape.TWO_STEPS, precondition, List.of(injections));
         interpreter = new Interpreter(this, new HoldTimes(PLAN), idleTraffic, experiment, /* isTraced= */ false);
         interpreter.advanceExperiment();
@@ -125,7 +128,14 @@ final class FakeCell implements Cell, Interception {
 
     /** The first word of {@code content} is the request's shape. */
     Decision sendRequest(int host, String content) {
-        Message message = createRequest(host, content);
+        return sendMessage(createMessage(host, Message.Kind.REQUEST, content));
+    }
+
+    Decision sendReply(int host) {
+        return sendMessage(createMessage(host, Message.Kind.REPLY, "reply"));
+    }
+
+    private Decision sendMessage(Message message) {
         Decision decision = interpreter.interceptMessage(message);
         if (decision == Decision.HOLD) {
             heldMessages.add(message);
@@ -157,7 +167,7 @@ final class FakeCell implements Cell, Interception {
         return new Attempt(step, getSender(host), "logical", "delivery", "execution-" + host, "");
     }
 
-    private Message createRequest(int host, String content) {
+    private Message createMessage(int host, Message.Kind kind, String content) {
         long id = messageCount++;
         return new Message(
                 id,
@@ -167,7 +177,7 @@ final class FakeCell implements Cell, Interception {
                 id,
                 id,
                 Protocol.RESP,
-                Message.Kind.REQUEST,
+                kind,
                 content.split(" ", 2)[0],
                 Message.Outcome.UNKNOWN,
                 recorder.timeNs,
@@ -284,23 +294,9 @@ final class FakeCell implements Cell, Interception {
     }
 
     @Override
-    public CellFault crashHost(int host, int step) {
-        return injectFault("crash " + host, host);
-    }
-
-    @Override
-    public CellFault stopHost(int host, int step) {
-        return injectFault("stop " + host, host);
-    }
-
-    @Override
-    public CellFault pauseHost(int host, int step) {
-        return injectFault("pause " + host, host);
-    }
-
-    @Override
-    public CellFault partitionHost(int host, Partition partition, int step) {
-        return injectFault("partition " + host, host);
+    public CellFault injectFault(HostFault fault) {
+        faults.add(fault);
+        return injectFault(fault.kind().name().toLowerCase(Locale.ROOT) + " " + fault.host(), fault.host());
     }
 
     @Override

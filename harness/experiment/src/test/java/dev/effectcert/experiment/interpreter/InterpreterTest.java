@@ -248,4 +248,42 @@ class InterpreterTest {
         assertThat(cell.calls)
                 .endsWith("crash services", "heal crash services", "submit 0 to 0", "submit 0 to 1", "submit 0 to 2");
     }
+
+    @Test
+    void shouldHoldClaimEntryUntilFaultIsApplied() {
+        FakeCell cell = new FakeCell(
+                Precondition.CONTENDED, new Injection(Point.CLAIM, ActionKind.LOSE_REPLIES, Release.AT_ONCE));
+
+        cell.interpreter.onClaimEntry(cell.getSender(0), 0, () -> cell.calls.add("claim"));
+        assertThat(cell.calls).contains("lost_reply 0").doesNotContain("claim");
+        cell.advanceClock(500);
+        assertThat(cell.calls).contains("claim", "dispatch 0 to 1", "dispatch 0 to 2");
+    }
+
+    @Test
+    void shouldReachAckPointAtFirstReplyToSender() {
+        FakeCell cell =
+                new FakeCell(new Injection(Point.atStep(Point.Kind.ACK, 0), ActionKind.CRASH_HOST, Release.AT_ONCE));
+
+        assertThat(cell.sendReply(0)).isEqualTo(Decision.PASS);
+        assertThat(cell.storeEffect(0, 0).state).isEqualTo("sent");
+        assertThat(cell.sendReply(1)).isEqualTo(Decision.PASS);
+        assertThat(cell.sendRequest(0, "commit")).isEqualTo(Decision.PASS);
+        assertThat(cell.sendReply(0)).isEqualTo(Decision.HOLD);
+        assertThat(cell.calls).contains("crash 0");
+    }
+
+    @Test
+    void shouldResumeOwnerBeforeSuccessorGetsItsAck() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.PAUSE_HOST, Release.SUCCESSOR_AT_EFFECT));
+        FakeCell.Response gate = cell.enterGate(0, 0);
+        cell.advanceClock(1900);
+        FakeCell.Response ack = cell.storeEffect(1, 0);
+
+        cell.advanceClock(240);
+        assertThat(cell.calls).contains("heal pause 0");
+        assertThat(List.of(gate.state, ack.state)).containsExactly("sent", "held");
+        cell.advanceClock(10);
+        assertThat(ack.state).isEqualTo("sent");
+    }
 }

@@ -52,6 +52,15 @@ final class ActionCatalog {
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 kind == Kind.ATTEMPT;
             case WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> kind == Kind.EFFECT;
+            // Scenarios use these in place of the faults at traced messages.
+            case STOP_HOST_BEFORE_ACK,
+                    STOP_OTHER_HOST,
+                    PARTITION_FROM_ALL,
+                    PARTITION_FROM_PEERS,
+                    HOLD_INCOMING_TRAFFIC,
+                    HOLD_SERVICE_REQUESTS,
+                    HOLD_RECEIVER_REQUESTS,
+                    LOSE_REPLIES -> false;
         };
     }
 

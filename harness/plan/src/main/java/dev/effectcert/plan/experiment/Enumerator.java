@@ -108,6 +108,7 @@ public final class Enumerator {
         }
         return switch (precondition) {
             case NONE -> true;
+            case CONTENDED -> false;
             case SETTLED_STEP -> point.computeLatestGate() >= 1;
             case SECOND_WORKFLOW -> workflow.equals(TWO_STEPS) && point.kind() != Kind.SUBMISSION;
         };

@@ -9,6 +9,7 @@ package dev.effectcert.plan.experiment;
  */
 public record Point(Kind kind, int step, String shape, Filter filter) {
     public static final Point SUBMISSION = atStep(Kind.SUBMISSION, 0);
+    public static final Point CLAIM = atStep(Kind.CLAIM, 0);
     public static final Point COMPLETION = atStep(Kind.COMPLETION, 0);
     public static final Point PREVIOUS_FAULT = atStep(Kind.PREVIOUS_FAULT, 0);
 
@@ -19,11 +20,15 @@ public record Point(Kind kind, int step, String shape, Filter filter) {
         REPLY,
         /** A message to a host that answers no request. */
         PUSH,
+        /** An executor is about to claim a dispatched step. */
+        CLAIM,
         GATE,
         /** The gateway has read an attempt, and can still refuse it. */
         ATTEMPT,
         /** The effect is stored, and its ack is not yet sent. */
         EFFECT,
+        /** The ack has been sent, and a reply of a service or a peer is on its way to the host. */
+        ACK,
         /** A status response has shown the workflow complete. */
         COMPLETION,
         /** The previous fault has just been applied. */
@@ -60,9 +65,11 @@ public record Point(Kind kind, int step, String shape, Filter filter) {
             case REQUEST -> "at the request \"" + shape + "\"" + progress;
             case REPLY -> "at the reply to \"" + shape + "\"" + progress;
             case PUSH -> "at the pushed message \"" + shape + "\"" + progress;
+            case CLAIM -> "before the claim of step " + step;
             case GATE -> "at the gate of step " + step;
             case ATTEMPT -> "at an attempt of step " + step;
             case EFFECT -> "between the effect of step " + step + " and its ack";
+            case ACK -> "at the first reply after the ack of step " + step;
             case COMPLETION -> "after completion";
             case PREVIOUS_FAULT -> "at once";
         };

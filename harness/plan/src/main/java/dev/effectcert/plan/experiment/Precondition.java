@@ -3,6 +3,8 @@ package dev.effectcert.plan.experiment;
 /** The state that an experiment sets up before its first fault. */
 public enum Precondition {
     NONE(""),
+    /** The workflow awaits a dispatch, and its first step is dispatched to one host after another until the second begins. */
+    CONTENDED(" whose first step is dispatched to each host in turn"),
     /** The last gate before the point is held for longer than a lease, which settles the steps before it. */
     SETTLED_STEP(" with a settled step"),
     /** Other workflows wait at their gates throughout, one on each host that takes one. */

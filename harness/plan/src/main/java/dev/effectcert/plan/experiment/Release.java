@@ -11,6 +11,8 @@ public enum Release {
     PAST_TIMEOUTS(" for longer than a lease"),
     /** Once a further execution of the workflow waits at a gate. */
     SUCCESSOR_AT_GATE(" until a successor is at its gate"),
+    /** Once a further effect of the workflow is stored. Its ack follows the healing. */
+    SUCCESSOR_AT_EFFECT(" until a successor awaits its ack"),
     /** Once an execution of a later step waits at its gate. */
     NEXT_STEP_AT_GATE(" until the next step is at its gate"),
     COMPLETION(" until the workflow is complete");

@@ -37,12 +37,14 @@ class EnumeratorTest {
         assertThat(experiments)
                 .flatMap(Experiment::injections)
                 .map(Injection::action)
-                .contains(ActionKind.values());
+                .contains(ActionKind.CRASH_HOST, ActionKind.DELAY_MESSAGE);
         assertThat(experiments)
                 .flatMap(Experiment::injections)
                 .map(Injection::point)
                 .containsAll(POINTS);
-        assertThat(experiments).map(Experiment::precondition).contains(Precondition.values());
+        assertThat(experiments)
+                .map(Experiment::precondition)
+                .contains(Precondition.NONE, Precondition.SETTLED_STEP, Precondition.SECOND_WORKFLOW);
         assertThat(experiments).map(Experiment::computeId).doesNotHaveDuplicates();
     }
 

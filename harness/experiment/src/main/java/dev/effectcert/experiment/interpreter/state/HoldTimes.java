@@ -15,6 +15,11 @@ public record HoldTimes(Plan plan) {
         return plan.getSettleTime().dividedBy(2);
     }
 
+    /** Returns the longest hold that ends no declared timeout. */
+    public Duration getSettleTime() {
+        return plan.getSettleTime();
+    }
+
     /** Returns the time that a healthy host gets to react. */
     public Duration getReactionTime() {
         return plan.getStallThreshold();
@@ -38,7 +43,7 @@ public record HoldTimes(Plan plan) {
 
     /** Returns the timeout of every wait for the engine while an action is in effect. */
     public Duration getHoldTimeout() {
-        return Collections.max(List.of(getTimings().recoveryDeadline(), getExpiryTime()));
+        return Collections.max(List.of(plan.getLiveOwnerHold(), getExpiryTime()));
     }
 
     /** Returns whether a hold of {@code elapsed} either outlasts each declared timeout or stays far below it. */
