@@ -1,6 +1,8 @@
 package dev.effectcert.variants;
 
 import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.RecurringSchedule;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.reference.host.ReferenceHost;
@@ -33,6 +35,21 @@ interface HostExtension {
         @Override
         public void dispatchStep(Dispatch dispatch) {
             host.dispatchStep(dispatch);
+        }
+
+        @Override
+        public void signalWorkflow(Signal signal) {
+            host.signalWorkflow(signal);
+        }
+
+        @Override
+        public void createSchedule(RecurringSchedule schedule) {
+            host.createSchedule(schedule);
+        }
+
+        @Override
+        public void deleteSchedule(String scheduleId) {
+            host.deleteSchedule(scheduleId);
         }
     }
 }

@@ -29,7 +29,7 @@ public final class Heartbeats implements AutoCloseable {
         claims.put(Thread.currentThread(), claim);
     }
 
-    void stopRenewal() {
+    public void stopRenewal() {
         claims.remove(Thread.currentThread());
     }
 

@@ -1,9 +1,12 @@
 package dev.effectcert.reference.host;
 
 import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.RecurringSchedule;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.reference.store.Snapshot;
+import dev.effectcert.reference.store.Wait;
 import dev.effectcert.reference.store.WorkflowState;
 import dev.effectcert.sdk.EngineHost;
 import dev.effectcert.sdk.GatewayClient;
@@ -32,14 +35,20 @@ public final class ReferenceHost implements EngineHost, AutoCloseable {
     private final HostContext context;
     private final Claimer claimer;
     private final StepRunner runner;
+    private final TickScheduler scheduler;
     private final Semaphore executorPermits = new Semaphore(MAX_EXECUTORS);
     private final PeriodicTask takeoverTask;
     private volatile boolean isDraining;
 
     public ReferenceHost(HostContext context, Claimer claimer, StepRunner runner) {
+        this(context, claimer, runner, new TickScheduler());
+    }
+
+    public ReferenceHost(HostContext context, Claimer claimer, StepRunner runner, TickScheduler scheduler) {
         this.context = context;
         this.claimer = claimer;
         this.runner = runner;
+        this.scheduler = scheduler;
         takeoverTask = new PeriodicTask(
                 POLL_INTERVAL,
                 1,
@@ -79,6 +88,22 @@ public final class ReferenceHost implements EngineHost, AutoCloseable {
         runExecutor(workflowId, () -> claimer.claimDispatched(dispatch.dispatchId(), workflowId, logicalId));
     }
 
+    @Override
+    public void signalWorkflow(Signal signal) {
+        context.store().signalWorkflow(signal.workflowId(), signal.stepIndex());
+    }
+
+    @Override
+    public void createSchedule(RecurringSchedule schedule) {
+        context.store().createSchedule(schedule);
+        startExecutor(schedule.scheduleId());
+    }
+
+    @Override
+    public void deleteSchedule(String scheduleId) {
+        context.store().deleteSchedule(scheduleId);
+    }
+
     /** Tries to claim and run a workflow in the background. A full host leaves it to the polls of other hosts. */
     public void startExecutor(String workflowId) {
         Thread.startVirtualThread(() -> {
@@ -108,10 +133,11 @@ public final class ReferenceHost implements EngineHost, AutoCloseable {
         }
         executorPermits.acquireUninterruptibly();
         try {
-            claim.get().ifPresent(snapshot -> {
-                new WorkflowRun(snapshot, runner).runSteps();
-                context.store().completeWorkflow(snapshot.claim());
-            });
+            claim.get()
+                    .ifPresent(snapshot -> advanceWorkflow(snapshot)
+                            .ifPresentOrElse(
+                                    wait -> context.store().suspendWorkflow(snapshot.claim(), wait),
+                                    () -> context.store().completeWorkflow(snapshot.claim())));
         } catch (StaleClaimException | GatewayException | CompletionException e) {
             // A successor has the workflow already, or takes it over when the lease expires.
             System.err.println("released workflow " + workflowId + ": " + e.getMessage());
@@ -119,5 +145,14 @@ public final class ReferenceHost implements EngineHost, AutoCloseable {
             context.heartbeats().stopRenewal();
             executorPermits.release();
         }
+    }
+
+    /** Returns what the workflow waits for, or empty if it is complete. */
+    private Optional<Wait> advanceWorkflow(Snapshot snapshot) {
+        return snapshot.workflow().steps().isEmpty()
+                ? context.store()
+                        .readSchedule(snapshot.workflow().workflowId())
+                        .map(schedule -> scheduler.advanceSchedule(schedule, this))
+                : new WorkflowRun(snapshot, runner).runSteps();
     }
 }

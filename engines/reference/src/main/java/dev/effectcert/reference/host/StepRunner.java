@@ -6,6 +6,9 @@ import dev.effectcert.protocol.Workflow;
 import dev.effectcert.reference.store.Claim;
 import dev.effectcert.reference.store.Delivery;
 import dev.effectcert.reference.store.Snapshot;
+import dev.effectcert.sdk.StepFailureException;
+import dev.effectcert.sdk.Threads;
+import java.time.Duration;
 import java.util.UUID;
 
 /**
@@ -13,6 +16,8 @@ import java.util.UUID;
  * committed it under the current claim, and a successor resends that outcome without running the body.
  */
 public class StepRunner {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
     protected final HostContext context;
 
     public StepRunner(HostContext context) {
@@ -35,9 +40,21 @@ public class StepRunner {
         sendDelivery(snapshot.workflow(), stepIndex, delivery);
     }
 
+    /** Runs the body until it succeeds. The executor keeps its claim between the tries. */
     protected Delivery runBody(Workflow workflow, int stepIndex) {
-        String executionId = context.gateway().runStepBody(workflow.steps().get(stepIndex));
-        return new Delivery(UUID.randomUUID().toString(), executionId);
+        while (true) {
+            try {
+                String executionId =
+                        context.gateway().runStepBody(workflow.steps().get(stepIndex));
+                return new Delivery(UUID.randomUUID().toString(), executionId);
+            } catch (StepFailureException _) {
+                awaitRetry();
+            }
+        }
+    }
+
+    protected void awaitRetry() {
+        Threads.sleep(RETRY_DELAY);
     }
 
     protected void commitDelivery(Claim claim, int stepIndex, Delivery delivery) {

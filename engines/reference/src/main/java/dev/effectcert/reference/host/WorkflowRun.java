@@ -3,10 +3,13 @@ package dev.effectcert.reference.host;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.reference.store.Delivery;
 import dev.effectcert.reference.store.Snapshot;
+import dev.effectcert.reference.store.Wait;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the steps of a claimed workflow in dependency order. A sequence stays on one thread, each parallel branch gets
@@ -18,6 +21,7 @@ public final class WorkflowRun {
     private final List<List<Integer>> dependents = new ArrayList<>();
     private final List<Integer> rootSteps = new ArrayList<>();
     private final AtomicIntegerArray pendingDependencyCounts;
+    private volatile @Nullable Wait pendingWait;
 
     public WorkflowRun(Snapshot snapshot, StepRunner runner) {
         this.snapshot = snapshot;
@@ -37,16 +41,23 @@ public final class WorkflowRun {
         }
     }
 
-    /** Returns once every effect is acknowledged. After a failure it throws, once every branch has ended. */
-    public void runSteps() {
+    /** Returns empty once every effect is acknowledged, or else what a step waits for. It returns or throws only once every branch has ended. */
+    public Optional<Wait> runSteps() {
         runBranches(rootSteps);
+        return Optional.ofNullable(pendingWait);
     }
 
     private void runBranches(List<Integer> firstSteps) {
         List<Integer> readySteps = firstSteps;
         while (readySteps.size() == 1) {
-            finishStep(readySteps.getFirst());
-            readySteps = releaseDependents(readySteps.getFirst());
+            int stepIndex = readySteps.getFirst();
+            Step step = snapshot.workflow().steps().get(stepIndex);
+            if ((step.delayMs() > 0 || step.awaitsSignal()) && !snapshot.hasWaitedFor(stepIndex)) {
+                pendingWait = new Wait(stepIndex, step.delayMs(), step.awaitsSignal());
+                return;
+            }
+            finishStep(stepIndex);
+            readySteps = releaseDependents(stepIndex);
         }
         CompletableFuture.allOf(readySteps.stream()
                         .map(step -> CompletableFuture.runAsync(
@@ -55,12 +66,14 @@ public final class WorkflowRun {
                 .join();
     }
 
-    /** A dependent's delivery is committed only after this step's ack, so it is this step's completion record too. */
+    /** A dependent's delivery or wait is committed only after this step's ack, so it is this step's completion record too. */
     private void finishStep(int stepIndex) {
         Delivery committed = snapshot.deliveries().get(stepIndex);
         if (committed == null) {
             runner.runStep(snapshot, stepIndex);
-        } else if (dependents.get(stepIndex).stream().noneMatch(snapshot.deliveries()::containsKey)) {
+        } else if (dependents.get(stepIndex).stream()
+                .noneMatch(dependent ->
+                        snapshot.deliveries().containsKey(dependent) || snapshot.hasWaitedFor(dependent))) {
             runner.recoverStep(snapshot, stepIndex, committed);
         }
     }

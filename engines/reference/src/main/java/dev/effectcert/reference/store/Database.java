@@ -65,6 +65,11 @@ final class Database implements AutoCloseable {
         hasUnsyncedWrites = true;
     }
 
+    void deleteValue(String key) throws RocksDBException {
+        pendingWrites.delete(key.getBytes(StandardCharsets.UTF_8));
+        hasUnsyncedWrites = true;
+    }
+
     <T> Optional<T> readValue(String key, Class<T> type) throws RocksDBException {
         applyPendingWrites();
         return Optional.ofNullable(rocks.get(key.getBytes(StandardCharsets.UTF_8)))

@@ -32,6 +32,10 @@ final class LeaseTable {
         deadlinesNs.put(workflowId, clockNs.getAsLong() + durationNs);
     }
 
+    void expireAfter(String workflowId, Duration delay) {
+        deadlinesNs.put(workflowId, clockNs.getAsLong() + delay.toNanos());
+    }
+
     void removeLease(String workflowId) {
         deadlinesNs.remove(workflowId);
     }

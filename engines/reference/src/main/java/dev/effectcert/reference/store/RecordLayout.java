@@ -1,15 +1,21 @@
 package dev.effectcert.reference.store;
 
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.reference.store.Request.ClaimWorkflow;
 import dev.effectcert.reference.store.Request.CommitDelivery;
 import dev.effectcert.reference.store.Request.CompleteWorkflow;
+import dev.effectcert.reference.store.Request.CreateSchedule;
 import dev.effectcert.reference.store.Request.CreateWorkflow;
+import dev.effectcert.reference.store.Request.DeleteSchedule;
 import dev.effectcert.reference.store.Request.PollExpired;
+import dev.effectcert.reference.store.Request.ReadSchedule;
 import dev.effectcert.reference.store.Request.ReadSnapshot;
 import dev.effectcert.reference.store.Request.ReadState;
 import dev.effectcert.reference.store.Request.RenewLeases;
+import dev.effectcert.reference.store.Request.SignalWorkflow;
+import dev.effectcert.reference.store.Request.SuspendWorkflow;
 import java.util.List;
 import java.util.function.Function;
 
@@ -19,11 +25,19 @@ record RecordLayout<T>(Class<T> type, Function<T, List<?>> fields, Function<Mess
     static final List<RecordLayout<?>> ALL = List.of(
             new RecordLayout<>(
                     Step.class,
-                    step -> List.of(step.stepToken(), step.payload(), step.dependsOn(), step.gated()),
+                    step -> List.of(
+                            step.stepToken(),
+                            step.payload(),
+                            step.dependsOn(),
+                            step.gated(),
+                            step.delayMs(),
+                            step.awaitsSignal()),
                     reader -> new Step(
                             reader.readString(),
                             reader.readString(),
                             reader.readList(Integer.class),
+                            reader.readField(Boolean.class),
+                            reader.readField(Integer.class),
                             reader.readField(Boolean.class))),
             new RecordLayout<>(
                     Workflow.class,
@@ -49,13 +63,15 @@ record RecordLayout<T>(Class<T> type, Function<T, List<?>> fields, Function<Mess
                             snapshot.state(),
                             snapshot.owner(),
                             snapshot.claim(),
-                            snapshot.deliveries()),
+                            snapshot.deliveries(),
+                            snapshot.endedWaits()),
                     reader -> new Snapshot(
                             reader.readField(Workflow.class),
                             reader.readField(WorkflowState.class),
                             reader.readString(),
                             reader.readField(Claim.class),
-                            reader.readMap(Integer.class, Delivery.class))),
+                            reader.readMap(Integer.class, Delivery.class),
+                            reader.readList(Wait.class))),
             new RecordLayout<>(
                     CreateWorkflow.class,
                     request -> List.of(request.workflow()),
@@ -90,7 +106,48 @@ record RecordLayout<T>(Class<T> type, Function<T, List<?>> fields, Function<Mess
             new RecordLayout<>(
                     PollExpired.class,
                     request -> List.of(request.limit()),
-                    reader -> new PollExpired(reader.readField(Integer.class))));
+                    reader -> new PollExpired(reader.readField(Integer.class))),
+            new RecordLayout<>(
+                    Wait.class,
+                    wait -> List.of(wait.stepIndex(), wait.delayMs(), wait.awaitsSignal()),
+                    reader -> new Wait(
+                            reader.readField(Integer.class),
+                            reader.readField(Integer.class),
+                            reader.readField(Boolean.class))),
+            new RecordLayout<>(
+                    SuspendWorkflow.class,
+                    request -> List.of(request.claim(), request.condition()),
+                    reader -> new SuspendWorkflow(reader.readField(Claim.class), reader.readField(Wait.class))),
+            new RecordLayout<>(
+                    SignalWorkflow.class,
+                    request -> List.of(request.workflowId(), request.stepIndex()),
+                    reader -> new SignalWorkflow(reader.readString(), reader.readField(Integer.class))),
+            new RecordLayout<>(
+                    RecurringSchedule.class,
+                    schedule -> List.of(
+                            schedule.scheduleId(),
+                            schedule.periodSeconds(),
+                            schedule.timeZone(),
+                            schedule.startEpochMs(),
+                            schedule.steps()),
+                    reader -> new RecurringSchedule(
+                            reader.readString(),
+                            reader.readField(Integer.class),
+                            reader.readString(),
+                            reader.readField(Long.class),
+                            reader.readList(Step.class))),
+            new RecordLayout<>(
+                    CreateSchedule.class,
+                    request -> List.of(request.schedule()),
+                    reader -> new CreateSchedule(reader.readField(RecurringSchedule.class))),
+            new RecordLayout<>(
+                    ReadSchedule.class,
+                    request -> List.of(request.scheduleId()),
+                    reader -> new ReadSchedule(reader.readString())),
+            new RecordLayout<>(
+                    DeleteSchedule.class,
+                    request -> List.of(request.scheduleId()),
+                    reader -> new DeleteSchedule(reader.readString())));
 
     List<?> listFields(Object record) {
         return fields.apply(type.cast(record));

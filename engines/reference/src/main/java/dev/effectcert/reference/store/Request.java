@@ -1,5 +1,6 @@
 package dev.effectcert.reference.store;
 
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Workflow;
 import java.util.List;
 
@@ -21,4 +22,14 @@ public sealed interface Request {
     record RenewLeases(List<Claim> claims) implements Request {}
 
     record PollExpired(int limit) implements Request {}
+
+    record SuspendWorkflow(Claim claim, Wait condition) implements Request {}
+
+    record SignalWorkflow(String workflowId, int stepIndex) implements Request {}
+
+    record CreateSchedule(RecurringSchedule schedule) implements Request {}
+
+    record ReadSchedule(String scheduleId) implements Request {}
+
+    record DeleteSchedule(String scheduleId) implements Request {}
 }

@@ -1,5 +1,6 @@
 package dev.effectcert.reference.store;
 
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Workflow;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -55,6 +56,29 @@ public final class StoreClient implements AutoCloseable {
         List<?> workflowIds =
                 callStore(new Request.PollExpired(limit), List.class).orElseThrow();
         return List.of(workflowIds.toArray(String[]::new));
+    }
+
+    /** Ends {@code claim}, unless it is stale, and keeps the workflow unclaimable until {@code wait} has ended. */
+    public void suspendWorkflow(Claim claim, Wait wait) {
+        connection.callStore(new Request.SuspendWorkflow(claim, wait));
+    }
+
+    /** Stores the signal of a step, whether or not the step waits yet. */
+    public void signalWorkflow(String workflowId, int stepIndex) {
+        connection.callStore(new Request.SignalWorkflow(workflowId, stepIndex));
+    }
+
+    /** Stores {@code schedule} and a workflow of the same id without steps, unless that id exists. */
+    public void createSchedule(RecurringSchedule schedule) {
+        connection.callStore(new Request.CreateSchedule(schedule));
+    }
+
+    public Optional<RecurringSchedule> readSchedule(String scheduleId) {
+        return callStore(new Request.ReadSchedule(scheduleId), RecurringSchedule.class);
+    }
+
+    public void deleteSchedule(String scheduleId) {
+        connection.callStore(new Request.DeleteSchedule(scheduleId));
     }
 
     @Override

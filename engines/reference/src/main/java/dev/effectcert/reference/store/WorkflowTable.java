@@ -1,6 +1,10 @@
 package dev.effectcert.reference.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Workflow;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,10 +13,11 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
-/** The store's state machine: claims, fencing and completion. The commit thread owns it. */
+/** The store's state machine: claims, fencing, waits and completion. The commit thread owns it. */
 final class WorkflowTable {
     private static final String DEFINITIONS = "definition/";
     private static final String ROWS = "row/";
+    private static final String SCHEDULES = "schedule/";
 
     private final Database database;
     private final StorePolicy policy;
@@ -21,7 +26,19 @@ final class WorkflowTable {
     // A first claim, the usual one, thus reads nothing from the database.
     private final Map<String, Workflow> unclaimedDefinitions = new HashMap<>();
 
-    record Row(String owner, long epoch, boolean completed) {}
+    record Row(
+            String owner,
+            long epoch,
+            boolean completed,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Wait> waits) {
+        Row {
+            waits = Objects.requireNonNullElse(waits, List.of());
+        }
+
+        boolean isSuspended() {
+            return owner.isEmpty() && !waits.isEmpty();
+        }
+    }
 
     WorkflowTable(Database database, StorePolicy policy, LongSupplier clockNs) throws RocksDBException {
         this.database = database;
@@ -31,7 +48,9 @@ final class WorkflowTable {
             Row row = entry.getValue();
             if (!row.completed()) {
                 incompleteRows.put(entry.getKey(), row);
-                if (row.epoch() > 0 || !readDefinition(entry.getKey()).awaitsDispatch()) {
+                if (row.isSuspended()) {
+                    scheduleResumption(entry.getKey(), row.waits().getLast());
+                } else if (row.epoch() > 0 || !readDefinition(entry.getKey()).awaitsDispatch()) {
                     leases.renewLease(entry.getKey());
                 }
             }
@@ -49,6 +68,16 @@ final class WorkflowTable {
             case Request.CommitDelivery(Claim claim, int stepIndex, Delivery delivery) ->
                 commitDelivery(claim, stepIndex, delivery);
             case Request.CompleteWorkflow(Claim claim) -> completeWorkflow(claim);
+            case Request.SuspendWorkflow(Claim claim, Wait wait) -> suspendWorkflow(claim, wait);
+            case Request.SignalWorkflow(String workflowId, int stepIndex) -> signalWorkflow(workflowId, stepIndex);
+            case Request.CreateSchedule(RecurringSchedule schedule) -> createSchedule(schedule);
+            case Request.ReadSchedule(String scheduleId) ->
+                database.readValue(SCHEDULES + scheduleId, RecurringSchedule.class)
+                        .orElse(null);
+            case Request.DeleteSchedule(String scheduleId) -> {
+                database.deleteValue(SCHEDULES + scheduleId);
+                yield null;
+            }
             case Request.PollExpired(int limit) -> leases.pollExpired(limit);
             case Request.RenewLeases(List<Claim> claims) -> {
                 claims.stream().filter(this::isCurrent).forEach(claim -> leases.renewLease(claim.workflowId()));
@@ -64,7 +93,7 @@ final class WorkflowTable {
         }
         // The row goes last: a definition without one does not exist.
         database.writeValue(DEFINITIONS + workflowId, workflow);
-        writeRow(workflowId, new Row("", 0, false));
+        writeRow(workflowId, new Row("", 0, false, List.of()));
         unclaimedDefinitions.put(workflowId, workflow);
         if (!workflow.awaitsDispatch()) {
             // If the submitting host never claims it, this lease expires and another host does.
@@ -82,7 +111,7 @@ final class WorkflowTable {
             if (readState(workflowId) != WorkflowState.CLAIMABLE) {
                 return null;
             }
-            writeRow(workflowId, new Row(executorId, row.epoch() + 1, false));
+            writeRow(workflowId, new Row(executorId, row.epoch() + 1, false, row.waits()));
         }
         if (!row.completed()) {
             leases.renewLease(workflowId);
@@ -109,9 +138,62 @@ final class WorkflowTable {
             return false;
         }
         Row row = Objects.requireNonNull(incompleteRows.remove(claim.workflowId()));
-        database.writeValue(ROWS + claim.workflowId(), new Row(row.owner(), row.epoch(), true));
+        database.writeValue(ROWS + claim.workflowId(), new Row(row.owner(), row.epoch(), true, row.waits()));
         leases.removeLease(claim.workflowId());
         return true;
+    }
+
+    private boolean suspendWorkflow(Claim claim, Wait wait) throws RocksDBException {
+        if (!isCurrent(claim)) {
+            return false;
+        }
+        List<Wait> waits = new ArrayList<>(
+                Objects.requireNonNull(findRow(claim.workflowId())).waits());
+        // A schedule waits again after each tick.
+        waits.removeIf(earlier -> earlier.stepIndex() == wait.stepIndex());
+        waits.add(wait);
+        // The new epoch keeps a heartbeat that is still in transit from moving the due time.
+        writeRow(claim.workflowId(), new Row("", claim.epoch() + 1, false, waits));
+        scheduleResumption(claim.workflowId(), wait);
+        return true;
+    }
+
+    /** Hosts find a due workflow as they find an expired lease. Like a lease, a delay begins again after a restart. */
+    private void scheduleResumption(String workflowId, Wait wait) throws RocksDBException {
+        if (wait.awaitsSignal() && !hasSignal(workflowId, wait.stepIndex())) {
+            leases.removeLease(workflowId);
+        } else {
+            leases.expireAfter(workflowId, Duration.ofMillis(wait.delayMs()));
+        }
+    }
+
+    private boolean signalWorkflow(String workflowId, int stepIndex) throws RocksDBException {
+        if (hasSignal(workflowId, stepIndex)) {
+            return false;
+        }
+        database.writeValue(getSignalKey(workflowId, stepIndex), true);
+        Row row = incompleteRows.get(workflowId);
+        if (row != null && row.isSuspended() && row.waits().getLast().stepIndex() == stepIndex) {
+            scheduleResumption(workflowId, row.waits().getLast());
+        }
+        return true;
+    }
+
+    private boolean hasSignal(String workflowId, int stepIndex) throws RocksDBException {
+        return database.readValue(getSignalKey(workflowId, stepIndex), Boolean.class)
+                .isPresent();
+    }
+
+    private static String getSignalKey(String workflowId, int stepIndex) {
+        return "signal/" + stepIndex + "/" + workflowId;
+    }
+
+    private boolean createSchedule(RecurringSchedule schedule) throws RocksDBException {
+        boolean isNew = createWorkflow(new Workflow(schedule.scheduleId(), false, List.of()));
+        if (isNew) {
+            database.writeValue(SCHEDULES + schedule.scheduleId(), schedule);
+        }
+        return isNew;
     }
 
     /** The fence. An expired claim stays current until another executor takes over. */
@@ -144,7 +226,8 @@ final class WorkflowTable {
                 readState(workflowId),
                 row.owner(),
                 new Claim(workflowId, row.epoch()),
-                deliveries);
+                deliveries,
+                row.waits());
     }
 
     private Workflow readDefinition(String workflowId) throws RocksDBException {

@@ -123,6 +123,41 @@ class WorkflowTableTest {
     }
 
     @Test
+    void shouldResumeWorkflowOnlyAfterItsDelayDespiteLateHeartbeat() throws Exception {
+        Claim claim = claimWorkflow("first").claim();
+        table.applyOperation(new Request.SuspendWorkflow(claim, new Wait(1, 5000, false)));
+        table.applyOperation(new Request.RenewLeases(List.of(claim)));
+
+        nowNs += Duration.ofSeconds(5).toNanos() - 1;
+        assertThat(claimWorkflow("first")).isNull();
+        nowNs++;
+        assertThat(claimWorkflow("second").hasWaitedFor(1)).isTrue();
+    }
+
+    @Test
+    void shouldAwaitSignalAcrossRestartAndIgnoreItsRepetition() throws Exception {
+        table.applyOperation(new Request.SuspendWorkflow(claimWorkflow("first").claim(), new Wait(1, 0, true)));
+        restartStore();
+        nowNs += LEASE.toNanos();
+        assertThat(claimWorkflow("second")).isNull();
+
+        table.applyOperation(new Request.SignalWorkflow(ID, 1));
+        assertThat(claimWorkflow("second")).isNotNull();
+        table.applyOperation(new Request.SignalWorkflow(ID, 1));
+        assertThat(claimWorkflow("third")).isNull();
+    }
+
+    @Test
+    void shouldKeepEarlySignalWithoutEndingLease() throws Exception {
+        Claim claim = claimWorkflow("first").claim();
+        table.applyOperation(new Request.SignalWorkflow(ID, 1));
+        assertThat(claimWorkflow("second")).isNull();
+
+        table.applyOperation(new Request.SuspendWorkflow(claim, new Wait(1, 0, true)));
+        assertThat(claimWorkflow("second")).isNotNull();
+    }
+
+    @Test
     void shouldRefuseUnknownFormatVersion() throws Exception {
         database.writeValue("format", 2);
         assertThatThrownBy(this::restartStore).hasMessageContaining("format version 2");
