@@ -1,10 +1,14 @@
 package dev.effectcert.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +27,30 @@ import org.junit.jupiter.api.Timeout;
 class JsonClientTest {
     // Without an SLF4J provider, Vert.x uses the JDK's logging.
     private static final Logger CONNECTION_LOG = Logger.getLogger("io.vertx.core.net.impl.ConnectionBase");
+
+    /** Vert.x closes the connection of a failed call only after a flush, and a later close of the client waits for that. */
+    @Test
+    @Timeout(60)
+    void shouldCloseAfterACallTimedOutWithDataThatThePeerNeverReads() throws IOException {
+        Vertx vertx = VertxRuntime.createVertx(1);
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            JsonClient client = new JsonClient(vertx, Credentials.generateRandom());
+            Future<Void> call = client.sendRequest(
+                    Address.ofLoopback(listener.getLocalPort()),
+                    HttpMethod.PUT,
+                    "/",
+                    Duration.ofMinutes(5),
+                    request -> {
+                        var _ = request.end(Buffer.buffer(new byte[32 << 20]));
+                        return Future.failedFuture(new TimeoutException());
+                    });
+            assertThatThrownBy(() -> VertxRuntime.awaitResult(call)).isInstanceOf(NoResponseException.class);
+
+            assertThatCode(client::close).doesNotThrowAnyException();
+        } finally {
+            VertxRuntime.awaitResult(vertx.close());
+        }
+    }
 
     @Test
     void shouldCloseResetSocketWithoutLoggingAnError() throws IOException {

@@ -72,9 +72,10 @@ public final class ActiveLab implements AutoCloseable {
         submissionService = new SubmissionService(lab);
         results = new RunResults(lab);
         scheduler = new RunScheduler(lab);
-        archives = new ArchiveMaintenance(lab);
+        archives = new ArchiveMaintenance(
+                store, builds, setup.archives(), limits.buildRetention(), setup.scratchDirectory());
         maintenanceTasks = List.of(
-                new PeriodicTask("archive-maintenance", MAINTENANCE_INTERVAL, archives::maintainArchives),
+                new PeriodicTask("archive-maintenance", MAINTENANCE_INTERVAL, this::maintainArchives),
                 new PeriodicTask("cache-eviction", MAINTENANCE_INTERVAL, results::evictArchives));
     }
 
@@ -141,6 +142,12 @@ public final class ActiveLab implements AutoCloseable {
         maintenanceTasks.forEach(PeriodicTask::close);
         lab.nodes().close();
         lab.rollbacks().close();
+    }
+
+    private void maintainArchives() throws InterruptedException {
+        if (lab.rollbacks().findProblem().isEmpty()) {
+            archives.maintainArchives();
+        }
     }
 
     /** A predecessor may have ended between publishing a verdict and updating the run's record. */

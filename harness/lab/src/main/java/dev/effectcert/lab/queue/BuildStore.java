@@ -5,7 +5,6 @@ import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.queue.BuildRecord.State;
 import dev.effectcert.transport.HttpStatusException;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
@@ -101,8 +100,12 @@ public final class BuildStore {
         return listStoredRecords().map(BuildRecord::archiveDigest).collect(Collectors.toSet());
     }
 
-    public Set<String> listExpiredDigests() {
-        return Collections.unmodifiableSet(expiredDigests);
+    /** Returns whether {@code archiveDigest} has expired, both in the indexes and in the registry. */
+    public boolean confirmExpiry(String archiveDigest) {
+        return expiredDigests.contains(archiveDigest)
+                && session.readValue(RECORD_PREFIX + archiveDigest, RECORD_FORMAT)
+                        .filter(build -> build.state() == State.EXPIRED)
+                        .isPresent();
     }
 
     public Map<String, Long> sumBytesByTeam() {

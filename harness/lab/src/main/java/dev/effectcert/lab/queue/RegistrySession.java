@@ -6,6 +6,7 @@ import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.registry.RegistryUnavailableException;
 import dev.effectcert.transport.HttpStatusException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -49,6 +50,11 @@ public final class RegistrySession {
             versionsByKey.put(document.key(), document.version());
             consumer.accept(format.decodeValue(document.value()));
         });
+    }
+
+    /** Reads what the registry holds now, which after a restore of its disks is less than this epoch has written. */
+    <T extends Record> Optional<T> readValue(String key, DocumentFormat<T> format) {
+        return registry.getDocument(key).map(document -> format.decodeValue(document.value()));
     }
 
     /** The caller serializes the writes of one {@code key}. */

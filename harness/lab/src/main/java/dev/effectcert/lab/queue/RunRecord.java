@@ -67,8 +67,9 @@ public record RunRecord(
         return completion == null ? null : completion.outcome();
     }
 
-    public Stream<String> listStoredArchives() {
-        return archives.listStored().map(Archive::digest);
+    /** No archive of a run with lost results is read again, and the backup may lack them. */
+    public Stream<String> listRequiredArchives() {
+        return hasLostResults() ? Stream.empty() : archives.listStored().map(Archive::digest);
     }
 
     public Stream<String> listPurgedArchives() {

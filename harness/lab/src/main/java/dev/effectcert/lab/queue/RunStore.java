@@ -101,6 +101,13 @@ public final class RunStore {
         return Collections.unmodifiableMap(resultBytesByTeam);
     }
 
+    /** Asks the registry, not the indexes, whether the run has purged {@code archiveDigest}. */
+    public boolean confirmPurge(String runId, String archiveDigest) {
+        return session.readValue(RUN_PREFIX + runId, RunRecord.FORMAT).stream()
+                .flatMap(RunRecord::listPurgedArchives)
+                .anyMatch(archiveDigest::equals);
+    }
+
     /** Queues a run unless its id exists. */
     public synchronized RunRecord addRun(RunSpec spec) {
         return findRun(spec.runId()).orElseGet(() -> writeRun(RunRecord.createQueued(spec)));

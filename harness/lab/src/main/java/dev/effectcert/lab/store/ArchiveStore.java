@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,14 +97,14 @@ public final class ArchiveStore implements AutoCloseable {
         throw new IOException("no witness node supplied archive " + digest + ": " + failures);
     }
 
-    /** Deletes {@code purgedDigests}, and copies every other archive to the reachable replicas that lack it. */
-    public void repairReplicas(Set<String> purgedDigests, Path scratchParent) throws InterruptedException {
+    /** Copies each archive to the reachable replicas that lack it, or deletes it. {@code isPurged} is asked just before. */
+    public void repairReplicas(Predicate<String> isPurged, Path scratchParent) throws InterruptedException {
         Map<Address, Set<String>> listings = listReplicas(ArchiveReplica.LIST_DIGESTS);
         Set<String> allDigests = listings.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         for (Map.Entry<Address, Set<String>> listing : listings.entrySet()) {
             try {
                 for (String digest : allDigests) {
-                    if (purgedDigests.contains(digest)) {
+                    if (isPurged.test(digest)) {
                         client.callEndpoint(listing.getKey(), ArchiveReplica.DELETE_ARCHIVE, digest, CALL_TIMEOUT);
                     } else if (!listing.getValue().contains(digest)) {
                         copyArchive(digest, listing.getKey(), scratchParent);

@@ -3,6 +3,8 @@ package dev.effectcert.lab.queue;
 import dev.effectcert.lab.api.Submission;
 import dev.effectcert.lab.store.ArchiveReplica;
 import dev.effectcert.lab.store.ArchiveStore;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.registry.RegistryMember;
 import dev.effectcert.transport.Address;
@@ -19,32 +21,38 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 
 /** A registry of three members in this process. */
 public abstract class RegistryFixture {
+    protected static final Manifest MANIFEST = Manifests.load(Path.of("../../engines/reference/engine.yaml"));
+
     protected final Vertx vertx = VertxRuntime.createVertx(2);
     protected final Credentials credentials = Credentials.generateRandom();
     protected RegistryClient registry;
     protected ArchiveStore archives;
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final Deque<AutoCloseable> memberResources = new ArrayDeque<>();
+    private List<Address> members;
 
     /** A second call replaces the registry, as if its disks had been replaced by {@code directory}. */
     protected void startRegistry(Path directory) throws IOException {
-        List<Address> members = Stream.generate(() -> Address.ofLoopback(
+        members = Stream.generate(() -> Address.ofLoopback(
                         addResource(PortReservation.reserve()).getPort()))
                 .limit(3)
                 .toList();
-        for (int index = 0; index < members.size(); index++) {
-            JsonServer server = addResource(new JsonServer(vertx, credentials, members.get(index)));
-            addResource(RegistryMember.start(
-                    vertx, credentials, server, members, index, directory.resolve("member-" + index)));
-            addResource(new ArchiveReplica(server, directory.resolve("archives-" + index)));
-            server.start();
-        }
+        startMembers(directory);
         archives = addResource(new ArchiveStore(vertx, credentials, members));
         registry = addResource(new RegistryClient(vertx, credentials, members, Duration.ofMinutes(1)));
+    }
+
+    /** Stops the members, and starts them at the same addresses on a copy of {@code backup} in {@code directory}. */
+    protected void restartRegistry(Path backup, Path directory) throws Exception {
+        stopMembers();
+        PathUtils.copyDirectory(backup, directory);
+        startMembers(directory);
     }
 
     @AfterEach
@@ -52,6 +60,7 @@ public abstract class RegistryFixture {
         for (AutoCloseable resource : resources) {
             resource.close();
         }
+        stopMembers();
         VertxRuntime.awaitResult(vertx.close());
     }
 
@@ -70,5 +79,22 @@ public abstract class RegistryFixture {
         Submission submission = new Submission(team, "engine", null, "", "quick", 8, 1, 1);
         return new RunSpec(
                 runId, Instant.EPOCH, 1, null, submission, buildId, archiveDigest, "", List.of(8), runId, "");
+    }
+
+    private void startMembers(Path directory) throws IOException {
+        for (int index = 0; index < members.size(); index++) {
+            JsonServer server = new JsonServer(vertx, credentials, members.get(index));
+            memberResources.push(server);
+            memberResources.push(RegistryMember.start(
+                    vertx, credentials, server, members, index, directory.resolve("member-" + index)));
+            memberResources.push(new ArchiveReplica(server, directory.resolve("archives-" + index)));
+            server.start();
+        }
+    }
+
+    private void stopMembers() throws Exception {
+        while (!memberResources.isEmpty()) {
+            memberResources.pop().close();
+        }
     }
 }

@@ -16,8 +16,6 @@ import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
-import dev.effectcert.protocol.manifest.Manifest;
-import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.verdict.Outcome;
 import java.nio.file.Path;
@@ -81,7 +79,7 @@ class StoresTest extends RegistryFixture {
         assertThat(runs.getRun("first").listPurgedArchives())
                 .hasSize(1)
                 .doesNotContainAnyElementsOf(
-                        runs.getRun("second").listStoredArchives().toList());
+                        runs.getRun("second").listRequiredArchives().toList());
     }
 
     @Test
@@ -149,7 +147,7 @@ class StoresTest extends RegistryFixture {
         assertThatThrownBy(() -> builds.queueRun(createSpec("racing", "red", build)))
                 .hasMessageContaining("expired");
         assertThat(storeBuild("red", "build", 20).archiveDigest()).isNotEqualTo(build.archiveDigest());
-        assertThat(builds.listExpiredDigests()).containsExactly(build.archiveDigest());
+        assertThat(builds.confirmExpiry(build.archiveDigest())).isTrue();
     }
 
     @Test
@@ -160,7 +158,7 @@ class StoresTest extends RegistryFixture {
 
         assertThat(builds.findBuild("red", "build")).isEmpty();
         builds.expireBuilds(Instant.MAX);
-        assertThat(builds.listExpiredDigests()).containsExactly(build.archiveDigest());
+        assertThat(builds.confirmExpiry(build.archiveDigest())).isTrue();
     }
 
     @Test
@@ -187,15 +185,14 @@ class StoresTest extends RegistryFixture {
         }
         startEpoch();
 
-        assertThat(runs.getRun("run").listStoredArchives()).containsExactly("first");
+        assertThat(runs.getRun("run").listRequiredArchives()).containsExactly("first");
         assertThat(runs.getRun("run").listPurgedArchives()).containsExactly("reports", "evidence");
     }
 
     private Plan loadPlan(String runId, long seed, Profile profile, boolean isRegistered) throws Exception {
-        Manifest manifest = createBuild("red", "build").manifest();
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
             return new RunPlans(runs, archives, scratch)
-                    .loadPlan(new RunDescription(runId, "", "", seed, manifest, profile, 1, 1, 1), isRegistered);
+                    .loadPlan(new RunDescription(runId, "", "", seed, MANIFEST, profile, 1, 1, 1), isRegistered);
         }
     }
 
@@ -212,7 +209,7 @@ class StoresTest extends RegistryFixture {
                 Sha256.digestBytes(Json.encode(builds.getArchiveLabel(team, buildId))),
                 "",
                 "engine.yaml",
-                Manifests.load(Path.of("../../engines/reference/engine.yaml")));
+                MANIFEST);
     }
 
     private Build storeBuild(String team, String buildId, int sizeMib) {

@@ -83,6 +83,18 @@ class RollbackDetectorTest extends RegistryFixture {
     }
 
     @Test
+    void shouldRequireNoArchiveOfARunWithLostResults() throws IOException {
+        finishRun(Outcome.PASS);
+        rollBackTo("run");
+        runs.updateRun("run", run -> run.withSchedule(new RunArchives.Archive("schedule", 1)));
+        startEpoch(nodes);
+
+        detector.acceptRollback();
+
+        assertThat(runs.getRun("run").listRequiredArchives()).isEmpty();
+    }
+
+    @Test
     void shouldNotTakeTheReceiptsOfASuccessorForARollback() throws IOException {
         RollbackDetector predecessor = detector;
         startEpoch(nodes);

@@ -94,11 +94,11 @@ class ArchiveStoreTest {
         String digest = storeOnAllReplicas();
         Files.delete(getCopy(0, digest));
         assertThat(store.countUnderReplicated(Set.of(digest))).isOne();
-        store.repairReplicas(Set.of(), directory);
+        store.repairReplicas(_ -> false, directory);
         assertThat(store.countUnderReplicated(Set.of(digest))).isZero();
         assertThat(getCopy(0, digest)).hasSameBinaryContentAs(source);
 
-        store.repairReplicas(Set.of(digest), directory);
+        store.repairReplicas(digest::equals, directory);
         assertThat(replicas).allMatch(replica -> replica.listDigests().isEmpty());
     }
 
@@ -118,7 +118,7 @@ class ArchiveStoreTest {
         assertThat(store.countUnderReplicated(digests)).isEqualTo(digests.size());
 
         await().atMost(Duration.ofMinutes(1)).until(() -> {
-            store.repairReplicas(Set.of(), directory);
+            store.repairReplicas(_ -> false, directory);
             return store.countUnderReplicated(digests) == 0;
         });
         assertThat(digests)
