@@ -11,7 +11,7 @@
   <description>Engine processes, their directories and their sandbox.</description>
 
   <properties>
-    <!-- These tests need umoci. -->
+    <!-- These tests need umoci and zstd. -->
     <excludedGroups>images</excludedGroups>
   </properties>
   <dependencies>
@@ -26,6 +26,10 @@
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
       <groupId>commons-io</groupId>

@@ -37,9 +37,12 @@ class SandboxImageTest extends SandboxFixture {
               printf '{"os": "linux", "architecture": "%s", "rootfs": {"diff_ids": ["sha256:%.64s", "sha256:%.64s"]},
                 "config": {"Env": ["PATH=/runtime", "ORIGIN=image"], "WorkingDir": "/app"}}' \\
                 "$ARCHITECTURE" "$(sha256sum lower.tar)" "$(sha256sum upper.tar)" >config.json
-              echo '[{"Config": "config.json", "Layers": ["lower.tar", "link.tar"]}]' >manifest.json
-              ln -s upper.tar link.tar
-              tar -cf build/image config.json manifest.json lower.tar upper.tar link.tar
+              echo '[{"Config": "config.json", "Layers": ["0/layer.tar", "2/layer.tar"]}]' >manifest.json
+              mkdir 0 1 2
+              ${COMPRESSOR:-cat} <lower.tar >0/layer.tar
+              ${COMPRESSOR:-cat} <upper.tar >1/layer.tar
+              ln -s ../1/layer.tar 2/layer.tar
+              tar -cf build/image ./*.json 0 1 2
             }
             """;
 
@@ -48,7 +51,9 @@ class SandboxImageTest extends SandboxFixture {
             strings = {
                 "create_layout build/image",
                 "create_layout layout; tar -czf build/image -C layout .",
-                "create_docker_archive"
+                "create_docker_archive",
+                "COMPRESSOR=zstd create_docker_archive",
+                "echo '{\"manifests\": null}' >index.json; create_docker_archive"
             })
     void shouldRunACommandInTheImage(String script) throws Exception {
         createImage(script);

@@ -2,10 +2,12 @@ package dev.effectcert.supervisor.sandbox.image;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,7 +16,7 @@ import java.io.SequenceInputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -32,9 +34,10 @@ import org.apache.commons.io.TaggedIOException;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.TaggedInputStream;
+import org.apache.commons.io.input.TeeInputStream;
 import org.apache.commons.io.output.TaggedOutputStream;
 
-/** The files of an untrusted image: a directory, or a tar archive that may be gzipped. Confined to one thread. */
+/** The files of an untrusted image: a directory, or a tar archive that may be compressed. Confined to one thread. */
 final class ImageFiles {
     private static final int MAX_JSON_BYTES = 4 << 20;
     private static final int MAX_ENTRIES = 1_000_000;
@@ -51,7 +54,7 @@ final class ImageFiles {
     private long entryCount;
 
     @FunctionalInterface
-    interface EntryHandler {
+    private interface EntryHandler {
         void handleEntry(TarArchiveEntry entry, InputStream content) throws IOException;
     }
 
@@ -89,21 +92,27 @@ final class ImageFiles {
         }
     }
 
-    /** Reads all of a tar archive, within the limits, and returns the digest of its uncompressed bytes. */
-    String readTar(Path file, EntryHandler handler) throws IOException {
-        require(
-                !ZstdUtils.matches(readSignature(file), SIGNATURE_BYTES),
-                "is compressed with zstd; use gzip or no compression");
+    /** Writes the layer {@code name} to {@code target} without compression, and returns the digest of that. */
+    String decompressLayer(String name, Path target) throws IOException {
         MessageDigest digest = Sha256.createDigest();
+        try (OutputStream output = new BufferedOutputStream(new TaggedOutputStream(Files.newOutputStream(target)))) {
+            readTar(getFile(name), new DigestOutputStream(output, digest), (_, _) -> {});
+        }
+        return Sha256.formatHash(digest.digest());
+    }
+
+    /** Reads all of a tar archive, within the limits, and writes its uncompressed bytes to {@code copy}. */
+    private void readTar(Path file, OutputStream copy, EntryHandler handler) throws IOException {
         try (InputStream stored = new BufferedInputStream(new TaggedInputStream(Files.newInputStream(file)));
-                LimitedInput input = new LimitedInput(new DigestInputStream(
-                        isGzipped(file) ? new GZIPInputStream(stored, 1 << 16) : stored, digest));
+                LimitedInput input =
+                        new LimitedInput(new TeeInputStream(decompressStream(stored, readSignature(file)), copy));
                 // "umoci insert" does not pad a layer's last entry. A layer's digest detects real truncation.
                 TarArchiveInputStream tar = new TarArchiveInputStream(new SequenceInputStream(
                         CloseShieldInputStream.wrap(input),
                         new ByteArrayInputStream(new byte[TarConstants.DEFAULT_RCDSIZE])))) {
             for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
-                byteCount += Math.min(maxBytes + 1, Math.max(entry.getSize(), entry.getRealSize()));
+                long headerBytes = MAX_HEADER_BYTES - input.remainingBytes;
+                byteCount += headerBytes + Math.min(maxBytes + 1, Math.max(entry.getSize(), entry.getRealSize()));
                 require(byteCount <= maxBytes, "exceeds isolation.dataMib, which is " + (maxBytes >> 20));
                 require(++entryCount <= MAX_ENTRIES, "has more than " + MAX_ENTRIES + " entries");
                 input.remainingBytes = entry.getSize();
@@ -117,11 +126,15 @@ final class ImageFiles {
         } catch (IOException | IllegalArgumentException e) {
             throw createException("has a corrupt or truncated tar archive: " + e.getMessage());
         }
-        return Sha256.formatHash(digest.digest());
     }
 
-    static boolean isGzipped(Path file) throws IOException {
-        return GzipCompressorInputStream.matches(readSignature(file), SIGNATURE_BYTES);
+    private static InputStream decompressStream(InputStream stored, byte[] signature) throws IOException {
+        if (ZstdUtils.matches(signature, SIGNATURE_BYTES)) {
+            return new ZstdInputStreamNoFinalizer(stored);
+        }
+        return GzipCompressorInputStream.matches(signature, SIGNATURE_BYTES)
+                ? new GZIPInputStream(stored, 1 << 16)
+                : stored;
     }
 
     void require(boolean condition, String problem) {
@@ -133,7 +146,7 @@ final class ImageFiles {
     /** The files get numbers for names, so no entry's name reaches the file system. */
     private void extractArchive(Path archive, Path directory) throws IOException {
         Map<Path, Path> targetsByLink = new HashMap<>();
-        readTar(archive, (entry, content) -> {
+        readTar(archive, OutputStream.nullOutputStream(), (entry, content) -> {
             require(
                     entry.getName().length() + entry.getLinkName().length() <= MAX_ARCHIVE_NAME_LENGTH
                             && entryCount <= MAX_ARCHIVE_ENTRIES,

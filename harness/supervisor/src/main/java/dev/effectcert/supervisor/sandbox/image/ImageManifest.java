@@ -20,10 +20,17 @@ record ImageManifest(JsonNode config, List<String> layerNames) {
         files.require(
                 files.hasFile("index.json") || files.hasFile("manifest.json"),
                 "has neither index.json nor manifest.json; expected an OCI image layout or the output of \"docker save\"");
+        Map<String, List<String>> layerNamesByConfig = new TreeMap<>();
+        if (files.hasFile("index.json")) {
+            layerNamesByConfig.putAll(listOciImages(files));
+        }
+        // This takes precedence: the index of Docker 25.0 can omit an image, or list its layers in the wrong order.
+        if (files.hasFile("manifest.json")) {
+            layerNamesByConfig.putAll(listDockerImages(files));
+        }
         List<String> platforms = new ArrayList<>();
         List<ImageManifest> images = new ArrayList<>();
-        for (Map.Entry<String, List<String>> image :
-                (files.hasFile("index.json") ? listOciImages(files) : listDockerImages(files)).entrySet()) {
+        for (Map.Entry<String, List<String>> image : layerNamesByConfig.entrySet()) {
             JsonNode config = files.readJson(image.getKey());
             platforms.add("%.20s/%.20s"
                     .formatted(

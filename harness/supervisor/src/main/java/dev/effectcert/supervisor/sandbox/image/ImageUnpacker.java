@@ -10,6 +10,7 @@ import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,18 +70,14 @@ public final class ImageUnpacker {
                 "is corrupt: its manifest and its config have different numbers of layers");
         List<ObjectNode> layers = new ArrayList<>();
         for (String name : manifest.layerNames()) {
-            Path file = files.getFile(name);
-            // umoci bounds no size, and its failure would not tell a corrupt layer from a full disk.
+            // umoci bounds no size, reads no zstd, and would not tell a corrupt layer from a full disk.
+            Path file = layout.resolve("layer");
+            String digest = files.decompressLayer(name, file);
             files.require(
-                    files.readTar(file, (_, _) -> {})
-                            .equals(expectedDigests.path(layers.size()).asText()),
+                    digest.equals(expectedDigests.path(layers.size()).asText()),
                     "is corrupt: the layer " + name + " does not have the digest in its config");
-            String digest = Sha256.digestFile(file);
-            if (!Files.exists(getBlobFile(layout, digest))) {
-                Files.createSymbolicLink(getBlobFile(layout, digest), file);
-            }
-            layers.add(createDescriptor(
-                    ImageFiles.isGzipped(file) ? "layer.v1.tar+gzip" : "layer.v1.tar", digest, Files.size(file)));
+            layers.add(createDescriptor("layer.v1.tar", digest, Files.size(file)));
+            Files.move(file, getBlobFile(layout, digest), StandardCopyOption.REPLACE_EXISTING);
         }
         ObjectNode config = writeBlob(
                 layout,
