@@ -2,7 +2,6 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -17,7 +16,9 @@ class ImageBuildTest {
 
     @Test
     void shouldPassAnEngineWhoseRuntimeIsOnlyInItsImage() throws Exception {
-        String script = CommandProcess.LAUNCHER.resolveSibling("scripts/pack-reference-image").toString();
+        String script = CommandProcess.LAUNCHER
+                .resolveSibling("scripts/pack-reference-image")
+                .toString();
         try (CommandProcess packer = new CommandProcess(directory, List.of(script, "build"))) {
             packer.assertExitCode(0);
         }
