@@ -1,4 +1,4 @@
-"""Builds a History from a records directory, whose layout docs/audit.md gives."""
+"""Builds a History from a records directory, whose layout audit/README.md gives."""
 
 import json
 import multiprocessing

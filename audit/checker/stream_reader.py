@@ -1,4 +1,4 @@
-"""Decodes one evidence stream, as docs/bundle-format.md specifies it."""
+"""Decodes one evidence stream, as harness/evidence/README.md specifies it."""
 
 import hashlib
 import io

@@ -1,4 +1,4 @@
-"""HTTP requests to a lab's coordinators, as docs/lab-api.md specifies them."""
+"""HTTP requests to a lab's coordinators, as docs/lab.md specifies them."""
 
 import http.client
 import json

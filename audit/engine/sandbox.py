@@ -1,4 +1,4 @@
-"""Compares what a host can see with docs/isolation.md."""
+"""Compares what a host can see with docs/lab.md."""
 
 import os
 from pathlib import Path

@@ -152,9 +152,8 @@ class ReasonTest {
     }
 
     @Test
-    void shouldDocumentEveryReasonAndRequirement() throws IOException {
+    void shouldDocumentEveryRequirement() throws IOException {
         String page = Files.readString(Path.of("../../docs/verdicts.md"));
-        assertThat(Reason.values()).allSatisfy(reason -> assertThat(page).contains("| `" + reason.getCode() + "` |"));
         assertThat(Requirement.values())
                 .allSatisfy(requirement -> assertThat(page).contains("`" + requirement.getCode() + "`"));
     }

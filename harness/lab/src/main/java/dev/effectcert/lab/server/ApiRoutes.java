@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** The routes of the lab API, which {@code docs/lab-api.md} describes. */
+/** The routes of the lab API, which {@code docs/lab.md} describes. */
 final class ApiRoutes {
     static final Set<String> PATHS_DURING_ROLLBACK = Set.of("/lab", "/rollback", "/rollback/accept");
 
