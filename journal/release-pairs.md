@@ -31,3 +31,14 @@ today's `Scheduler`, so that pair was not tried.
   one's replies, and no effectcert, ran the job twice on 4.12.8 and once on 5.0.0. The judge left the second run undetermined
   because the partition also covered the witness.
 - BullMQ 6.8.0 and DBOS 1.1.0 could not be installed. 6.9.14 stands in for the first.
+
+## A second round, chosen before any run
+
+The experiments now exist, so every pair runs under `thorough`. The new pairs come from the engines' commit histories.
+
+| Engine | Buggy, fixed | Bug | Prediction |
+|---|---|---|---|
+| BullMQ | 4.18.3, 5.0.0 | The pop and the lock are two requests, up to the last release of version 4 | `fail`, by a delay of the pop's reply until completion |
+| BullMQ | 6.7.16, 6.9.0 | Pull request 5296, as above | Still a miss: no experiment makes a host succeed itself |
+| db-scheduler | 11.7, 12.0.0 | Issue 365: a stopping scheduler ends its heartbeats before it drains | `fail`, by a graceful stop at a gate |
+| pg-boss | 12.34.0, 12.35.0 | Issue 925: a worker whose claim has expired can still fail the job, which its successor is running | `fail`, by a pause at a gate until a successor is at its gate |
