@@ -3,38 +3,17 @@
   <modelVersion>4.0.0</modelVersion>
   <parent>
     <groupId>dev.effectcert</groupId>
-    <artifactId>effectcert</artifactId>
+    <artifactId>effectcert-adapter-parent</artifactId>
     <version>0.3.0</version>
-    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>effectcert-db-scheduler</artifactId>
   <description>The adapter for db-scheduler.</description>
 
   <dependencies>
     <dependency>
-      <groupId>dev.effectcert</groupId>
-      <artifactId>effectcert-adapter-support</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
       <groupId>com.github.kagkarlsson</groupId>
       <artifactId>db-scheduler</artifactId>
       <version>16.7.1</version>
     </dependency>
   </dependencies>
-
-  <build>
-    <finalName>adapter</finalName>
-    <resources>
-      <resource>
-        <directory>../adapter-support/src/main/runtime</directory>
-        <targetPath>${project.build.directory}/runtime</targetPath>
-      </resource>
-    </resources>
-    <plugins>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-      </plugin>
-    </plugins>
-  </build>
 </project>

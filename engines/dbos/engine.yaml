@@ -11,7 +11,6 @@ host:
   command:
     - ${EFFECTCERT_JAVA}
     - "@target/runtime/jvm.args"
-    - --class-path=target/adapter.jar:target/lib/*
     - dev.effectcert.dbos.DbosHost
     - host-${EFFECTCERT_HOST_ID} # The executor id. DBOS's default is "local".
   executors: 4

@@ -9,7 +9,7 @@ timings:
   ackTimeout: 2s
   redeliveryHorizon: 10s
 host:
-  command: ["${EFFECTCERT_JAVA}", "@target/runtime/jvm.args", -cp, "target/adapter.jar:target/lib/*", dev.effectcert.quartz.QuartzHost]
+  command: ["${EFFECTCERT_JAVA}", "@target/runtime/jvm.args", dev.effectcert.quartz.QuartzHost]
   environment:
     ACQUIRE_TRIGGERS_WITHIN_LOCK: "true"
   # A Quartz node has one thread that acquires triggers.

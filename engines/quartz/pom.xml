@@ -3,19 +3,13 @@
   <modelVersion>4.0.0</modelVersion>
   <parent>
     <groupId>dev.effectcert</groupId>
-    <artifactId>effectcert</artifactId>
+    <artifactId>effectcert-adapter-parent</artifactId>
     <version>0.3.0</version>
-    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>effectcert-quartz</artifactId>
   <description>The adapter for clustered Quartz.</description>
 
   <dependencies>
-    <dependency>
-      <groupId>dev.effectcert</groupId>
-      <artifactId>effectcert-adapter-support</artifactId>
-      <version>${project.version}</version>
-    </dependency>
     <dependency>
       <groupId>org.quartz-scheduler</groupId>
       <artifactId>quartz</artifactId>
@@ -24,13 +18,6 @@
   </dependencies>
 
   <build>
-    <finalName>adapter</finalName>
-    <resources>
-      <resource>
-        <directory>../adapter-support/src/main/runtime</directory>
-        <targetPath>${project.build.directory}/runtime</targetPath>
-      </resource>
-    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -15,9 +15,7 @@ host:
   command:
     - ${EFFECTCERT_JAVA}
     - "@target/runtime/jvm.args"
-    - --enable-native-access=ALL-UNNAMED
     - --sun-misc-unsafe-memory-access=allow
-    - --class-path=target/adapter.jar:target/lib/*
     - dev.effectcert.temporal.TemporalHost
   executors: 4
 services:
