@@ -9,8 +9,9 @@ timings:
   ackTimeout: 2s
   redeliveryHorizon: 10s
 host:
-  command: ["${EFFECTCERT_JAVA}", "@target/runtime/jvm.args", -cp, "target/adapter.jar:target/lib/*", dev.effectcert.dbscheduler.DbSchedulerHost]
+  command: ["${EFFECTCERT_JAVA}", "@target/runtime/jvm.args", dev.effectcert.dbscheduler.DbSchedulerHost]
   environment:
+    MISSED_HEARTBEATS_LIMIT: 5
     POLLING_STRATEGY: LOCK_AND_FETCH
     # A host picks at least twice as many executions as it has threads.
     PREFETCH: "true"

@@ -1,7 +1,8 @@
 package dev.effectcert.dbscheduler;
 
-import com.github.kagkarlsson.scheduler.event.AbstractSchedulerListener;
-import com.github.kagkarlsson.scheduler.event.SchedulerListener;
+import com.github.kagkarlsson.scheduler.Scheduler;
+import com.github.kagkarlsson.scheduler.stats.StatsRegistry;
+import java.lang.reflect.Method;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -19,10 +20,10 @@ final class DispatchedPoll {
      * The default strategy discards a candidate after any newer poll, which it expects to have fetched it again. A
      * narrowed poll has not, so the dispatch repeats its own.
      */
-    static final SchedulerListener STALE_CANDIDATE_LISTENER = new AbstractSchedulerListener() {
+    static final StatsRegistry STALE_CANDIDATE_LISTENER = new StatsRegistry.DefaultStatsRegistry() {
         @Override
-        public void onCandidateEvent(CandidateEventType type) {
-            findCurrent().ifPresent(poll -> poll.isPollNeeded = type == CandidateEventType.STALE);
+        public void register(CandidateStatsEvent event) {
+            findCurrent().ifPresent(poll -> poll.isPollNeeded = event == CandidateStatsEvent.STALE);
         }
     };
 
@@ -62,12 +63,12 @@ final class DispatchedPoll {
         };
     }
 
-    /** Runs {@code pollStrategy} and the execution that it picks, and reports a lost claim if there is none. */
-    void runPoll(Runnable pollStrategy) {
+    /** Runs the poll of {@code scheduler} and the execution that it picks, and reports a lost claim if there is none. */
+    void runPoll(Scheduler scheduler) {
         try {
-            while (isPollNeeded) {
+            while (isPollNeeded && !scheduler.getSchedulerState().isShuttingDown()) {
                 isPollNeeded = false;
-                runInScope(pollStrategy);
+                runInScope(() -> pollDueExecutions(scheduler));
             }
         } finally {
             if (isClaiming) {
@@ -83,6 +84,17 @@ final class DispatchedPoll {
 
     String getWorkflowId() {
         return workflowId;
+    }
+
+    /** The method is protected, and the builder creates no subclass. */
+    private static void pollDueExecutions(Scheduler scheduler) {
+        try {
+            Method poll = Scheduler.class.getDeclaredMethod("executeDue");
+            poll.setAccessible(true);
+            poll.invoke(scheduler);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("the dispatched poll failed", e);
+        }
     }
 
     private void runInScope(Runnable task) {

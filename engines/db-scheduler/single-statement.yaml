@@ -1,0 +1,21 @@
+name: db-scheduler
+version: 16.7.1
+guarantee: effectively-once
+files: [schema.sql, target/adapter.jar, target/lib, target/runtime]
+timings:
+  # An execution is dead after 5 missed heartbeats, which are 1 s apart. The last one can be 1 s old.
+  takeoverTimeout: 4s
+  recoveryDeadline: 20s
+  ackTimeout: 2s
+  redeliveryHorizon: 10s
+host:
+  command: ["${EFFECTCERT_JAVA}", "@target/runtime/jvm.args", dev.effectcert.dbscheduler.DbSchedulerHost]
+  environment:
+    MISSED_HEARTBEATS_LIMIT: 5
+    POLLING_STRATEGY: SINGLE_STATEMENT
+  executors: 4
+services:
+  - name: postgres
+    builtIn: postgresql
+    arguments: [target/runtime/steps.sql, schema.sql]
+    claimLink: true
