@@ -4,7 +4,7 @@ import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FlowProducer, Job, Queue, Worker } from "bullmq";
 import { Redis } from "ioredis";
-import { GatewayClient, getClaimPort, getServicePort, serveHost } from "./effectcert.js";
+import { findTickStep, GatewayClient, getClaimPort, getServicePort, serveHost } from "./effectcert.js";
 
 /** @typedef {import("bullmq").Job<import("./effectcert.js").Step>} StepJob */
 
@@ -71,9 +71,15 @@ function openConnection(port) {
   return new Redis(port, "127.0.0.1", options).setMaxListeners(0).on("error", console.error);
 }
 
-/** @param {StepJob} job */
-function runJob(job) {
-  return gateway.runStep(job.data, String(job.id));
+/**
+ * The data of a tick's job is its schedule, and BullMQ stores its due time as prevMillis.
+ * @param {Job} job
+ */
+async function runJob({ id, name, data, opts }) {
+  const step = name === "tick" ? findTickStep(data, Number(opts.prevMillis)) : data;
+  if (step) {
+    await gateway.runStep(step, String(id));
+  }
 }
 
 /**
@@ -93,7 +99,7 @@ function createFlow(workflow, index) {
     name: "step",
     queueName: index === 0 && workflow.awaitsDispatch ? workflow.workflowId : STEP_QUEUE,
     data: workflow.steps[index],
-    opts: { ...JOB_OPTIONS, jobId: getJobId(workflow, index) },
+    opts: { ...JOB_OPTIONS, jobId: getJobId(workflow, index), delay: workflow.steps[index]?.delayMs },
     children: index === 0 ? [] : [createFlow(workflow, index - 1)],
   };
 }
@@ -109,6 +115,15 @@ serveHost({
     }
     return state === "unknown" ? undefined : { completed: state === "completed" };
   },
+
+  createSchedule: (schedule) =>
+    queue.upsertJobScheduler(
+      schedule.scheduleId,
+      { pattern: `*/${schedule.periodSeconds} * * * * *`, tz: schedule.timeZone },
+      { name: "tick", data: schedule, opts: JOB_OPTIONS },
+    ),
+
+  deleteSchedule: (scheduleId) => queue.removeJobScheduler(scheduleId),
 
   async executeDispatch({ dispatchId, workflow }) {
     const claimer = new Worker(workflow.workflowId, null, { ...workerOptions, connection: claimConnection }).on(

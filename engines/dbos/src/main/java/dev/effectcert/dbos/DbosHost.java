@@ -5,12 +5,15 @@ import dev.dbos.transact.StartWorkflowOptions;
 import dev.dbos.transact.config.DBOSConfig;
 import dev.dbos.transact.workflow.ListWorkflowsInput;
 import dev.dbos.transact.workflow.WorkflowHandle;
+import dev.dbos.transact.workflow.WorkflowSchedule;
 import dev.dbos.transact.workflow.WorkflowState;
 import dev.dbos.transact.workflow.internal.WorkflowHandleFuture;
 import dev.effectcert.adapter.Postgres;
 import dev.effectcert.adapter.StepBody;
+import dev.effectcert.adapter.Ticks;
 import dev.effectcert.protocol.Dispatch;
-import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.RecurringSchedule;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.sdk.EngineHost;
@@ -18,7 +21,8 @@ import dev.effectcert.sdk.GatewayClient;
 import dev.effectcert.sdk.HostEnvironment;
 import dev.effectcert.sdk.HostServer;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -30,6 +34,8 @@ import java.util.stream.IntStream;
 public final class DbosHost implements EngineHost {
     /** DBOS's notification listener keeps one of these connections. */
     private static final int POOL_SIZE = 5;
+    /** By default, a host that is over a minute old notices a new schedule only after up to 30 s. */
+    private static final Duration SCHEDULE_POLLING_INTERVAL = Duration.ofSeconds(1);
 
     private final GatewayClient gateway;
     private final DBOS dbos;
@@ -39,6 +45,7 @@ public final class DbosHost implements EngineHost {
         gateway = new GatewayClient(environment, StepBody.ACK_TIMEOUT);
         dbos = new DBOS(DBOSConfig.defaults("effectcert")
                 .withDataSource(Postgres.createDataSource(environment, POOL_SIZE, DispatchScope::isClaiming))
+                .withSchedulerPollingInterval(SCHEDULE_POLLING_INTERVAL)
                 .withExecutorId(executorId));
         stepSequence = dbos.registerProxy(StepSequence.class, new DurableStepSequence(dbos, gateway));
     }
@@ -75,6 +82,28 @@ public final class DbosHost implements EngineHost {
                 () -> gateway.probeClaim(dispatch.dispatchId(), logicalId, () -> claimWorkflow(workflow)));
     }
 
+    /** A repeated message stays unread, since a workflow receives from each topic once. */
+    @Override
+    public void signalWorkflow(Signal signal) {
+        dbos.send(signal.workflowId(), true, Integer.toString(signal.stepIndex()));
+    }
+
+    @Override
+    public void createSchedule(RecurringSchedule schedule) {
+        dbos.applySchedules(new WorkflowSchedule(
+                        schedule.scheduleId(),
+                        "runTick",
+                        DurableStepSequence.class.getName(),
+                        Ticks.formatCronExpression(schedule))
+                .withCronTimezone(ZoneId.of(schedule.timeZone()))
+                .withContext(JsonText.encodeValue(schedule)));
+    }
+
+    @Override
+    public void deleteSchedule(String scheduleId) {
+        dbos.deleteSchedule(scheduleId);
+    }
+
     private Optional<dev.dbos.transact.workflow.WorkflowStatus> findRow(String workflowId, boolean loadsInput) {
         return dbos
                 .listWorkflows(new ListWorkflowsInput()
@@ -86,23 +115,24 @@ public final class DbosHost implements EngineHost {
 
     /** A step's exception ends its workflow for good. Any other error leaves the workflow unfinished. */
     private WorkflowStatus describeFailure(String workflowId) {
-        String workflowJson = (String)
+        Object workflowJson =
                 findRow(workflowId, /* loadsInput= */ true).orElseThrow().input()[0];
-        int stepCount = Json.decode(workflowJson.getBytes(StandardCharsets.UTF_8), Workflow.class)
-                .steps()
-                .size();
+        int stepCount =
+                JsonText.decodeValue(workflowJson, Workflow.class).steps().size();
         return dbos.listWorkflowSteps(workflowId).stream()
                 .filter(step -> step.error() != null)
                 .findFirst()
                 .map(failed -> new WorkflowStatus(
                         true,
-                        IntStream.range(failed.functionId(), stepCount).boxed().toList()))
+                        IntStream.range(Integer.parseInt(failed.functionName()), stepCount)
+                                .boxed()
+                                .toList()))
                 .orElse(new WorkflowStatus(false, List.of()));
     }
 
     /** Returns the handle if DBOS runs {@code workflow} for this call. Every other caller gets a polling handle. */
     private Optional<WorkflowHandle<Void, RuntimeException>> claimWorkflow(Workflow workflow) {
-        String workflowJson = new String(Json.encode(workflow), StandardCharsets.UTF_8);
+        String workflowJson = JsonText.encodeValue(workflow);
         WorkflowHandle<Void, RuntimeException> handle = dbos.startWorkflow(
                 () -> stepSequence.runSteps(workflowJson), new StartWorkflowOptions(workflow.workflowId()));
         return Optional.of(handle).filter(WorkflowHandleFuture.class::isInstance);

@@ -1,16 +1,25 @@
 package dev.effectcert.dbos;
 
 import dev.dbos.transact.DBOS;
+import dev.dbos.transact.workflow.StepOptions;
 import dev.effectcert.adapter.StepBody;
-import dev.effectcert.protocol.Json;
+import dev.effectcert.adapter.Ticks;
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.sdk.GatewayClient;
-import java.nio.charset.StandardCharsets;
+import dev.effectcert.sdk.StepFailureException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 
 /** Runs each step as a DBOS step, whose checkpoint makes a recovered workflow skip it. Thread-safe. */
 final class DurableStepSequence implements StepSequence {
+    private static final int MAX_ATTEMPTS = 10;
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    /** DBOS requires a timeout, and this one outlasts every run and every clock fault. */
+    private static final Duration SIGNAL_TIMEOUT = Duration.ofDays(365);
+
     private final DBOS dbos;
     private final GatewayClient gateway;
 
@@ -28,10 +37,30 @@ final class DurableStepSequence implements StepSequence {
     @dev.dbos.transact.workflow.Workflow
     public void runSteps(String workflowJson) {
         DispatchScope.awaitClaimReport();
-        Workflow workflow = Json.decode(workflowJson.getBytes(StandardCharsets.UTF_8), Workflow.class);
-        for (Step step : workflow.steps()) {
-            dbos.runStep(() -> StepBody.runStep(gateway, step, getCurrentLogicalId()), "step");
+        Workflow workflow = JsonText.decodeValue(workflowJson, Workflow.class);
+        for (int index = 0; index < workflow.steps().size(); index++) {
+            runStep(workflow.steps().get(index), Integer.toString(index));
         }
+    }
+
+    @Override
+    @dev.dbos.transact.workflow.Workflow
+    public void runTick(Instant dueTime, Object scheduleJson) {
+        RecurringSchedule schedule = JsonText.decodeValue(scheduleJson, RecurringSchedule.class);
+        dbos.runStep(() -> Ticks.runTick(gateway, schedule, dueTime), "tick");
+    }
+
+    /** {@code name} is the step's index, and also the topic of its signal. */
+    private void runStep(Step step, String name) {
+        if (step.delayMs() > 0) {
+            dbos.sleep(Duration.ofMillis(step.delayMs()));
+        }
+        if (step.awaitsSignal()) {
+            var _ = dbos.recv(name, SIGNAL_TIMEOUT).orElseThrow();
+        }
+        dbos.runStep(
+                () -> StepBody.runStep(gateway, step, getCurrentLogicalId()),
+                new StepOptions(name, MAX_ATTEMPTS, RETRY_INTERVAL, 1, StepFailureException.class::isInstance));
     }
 
     private static String getCurrentLogicalId() {

@@ -1,9 +1,11 @@
 package dev.effectcert.quartz;
 
 import dev.effectcert.adapter.Postgres;
+import dev.effectcert.adapter.Progress;
 import dev.effectcert.adapter.StepBody;
 import dev.effectcert.adapter.StepTable;
 import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.sdk.EngineHost;
@@ -14,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import javax.sql.DataSource;
+import org.quartz.JobKey;
 import org.quartz.SchedulerException;
 
 /** Runs each step as a Quartz job with a repeating trigger. Thread-safe. */
@@ -46,7 +49,10 @@ public final class QuartzHost implements EngineHost {
                 pools,
                 Boolean.parseBoolean(System.getenv("ACQUIRE_TRIGGERS_WITHIN_LOCK")));
         QuartzHost host = new QuartzHost(pools.queryPool(), new GatewayClient(environment, StepBody.ACK_TIMEOUT), node);
-        node.getScheduler().setJobFactory((_, _) -> new StepJob(host.gateway, host.steps));
+        node.getScheduler()
+                .setJobFactory((firing, _) -> firing.getJobDetail().getJobClass() == TickJob.class
+                        ? new TickJob(host.gateway)
+                        : new StepJob(host.gateway, host.steps));
         Runtime.getRuntime().addShutdownHook(new Thread(node::drainJobs));
         node.getScheduler().start();
         HostServer.start(environment, host);
@@ -57,11 +63,7 @@ public final class QuartzHost implements EngineHost {
         steps.storeSteps(workflow);
         Instant fireTime = workflow.awaitsDispatch() ? DispatchDelegate.DISPATCH_FIRE_TIME : Instant.now();
         try {
-            StepJob.scheduleStep(
-                    node.getScheduler(),
-                    new StepKey(workflow.workflowId(), 0),
-                    workflow.steps().size(),
-                    fireTime);
+            StepJob.scheduleStep(node.getScheduler(), workflow.workflowId(), Progress.fromWorkflow(workflow), fireTime);
         } catch (SchedulerException e) {
             throw new IllegalStateException("cannot schedule the workflow " + workflow.workflowId(), e);
         }
@@ -81,5 +83,23 @@ public final class QuartzHost implements EngineHost {
                         key.getLogicalId(DispatchDelegate.DISPATCH_FIRE_TIME),
                         () -> node.claimTrigger(key.toTriggerKey()))
                 .ifPresent(node::runJob);
+    }
+
+    @Override
+    public void createSchedule(RecurringSchedule schedule) {
+        try {
+            TickJob.scheduleTicks(node.getScheduler(), schedule);
+        } catch (SchedulerException e) {
+            throw new IllegalStateException("cannot create the schedule " + schedule.scheduleId(), e);
+        }
+    }
+
+    @Override
+    public void deleteSchedule(String scheduleId) {
+        try {
+            node.getScheduler().deleteJob(new JobKey(scheduleId));
+        } catch (SchedulerException e) {
+            throw new IllegalStateException("cannot delete the schedule " + scheduleId, e);
+        }
     }
 }

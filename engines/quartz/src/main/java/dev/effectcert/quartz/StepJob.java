@@ -1,5 +1,6 @@
 package dev.effectcert.quartz;
 
+import dev.effectcert.adapter.Progress;
 import dev.effectcert.adapter.StepBody;
 import dev.effectcert.adapter.StepTable;
 import dev.effectcert.sdk.GatewayClient;
@@ -23,16 +24,16 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one step and schedules the next. */
 record StepJob(GatewayClient gateway, StepTable steps) implements Job {
-    private static final String STEP_COUNT = "stepCount";
     /** A step is the first firing of its trigger. The second lies beyond the end of any run. */
     private static final Duration REPEAT_INTERVAL = Duration.ofDays(90 * 365);
 
-    /** Schedules the step {@code key} for {@code fireTime}, unless Quartz already has its job. */
-    static void scheduleStep(Scheduler scheduler, StepKey key, int stepCount, Instant fireTime)
+    /** Schedules the step of {@code progress} for {@code fireTime}, unless Quartz already has its job. */
+    static void scheduleStep(Scheduler scheduler, String workflowId, Progress progress, Instant fireTime)
             throws SchedulerException {
+        StepKey key = new StepKey(workflowId, progress.stepIndex());
         JobDetail job = JobBuilder.newJob(StepJob.class)
                 .withIdentity(key.toJobKey())
-                .usingJobData(STEP_COUNT, stepCount)
+                .usingJobData(JobArguments.encodeArgument(progress))
                 .requestRecovery()
                 .build();
         Trigger trigger = TriggerBuilder.newTrigger()
@@ -52,14 +53,14 @@ record StepJob(GatewayClient gateway, StepTable steps) implements Job {
     @Override
     public void execute(JobExecutionContext context) throws JobExecutionException {
         StepKey key = StepKey.fromJobKey(context.getJobDetail().getKey());
-        int stepCount = context.getJobDetail().getJobDataMap().getInt(STEP_COUNT);
+        Progress next = JobArguments.decodeArgument(context, Progress.class).advanceStep();
         try {
             StepBody.runStep(
                     gateway,
                     steps.loadStep(key.workflowId(), key.stepIndex()),
                     key.getLogicalId(context.getScheduledFireTime().toInstant()));
-            if (key.stepIndex() + 1 < stepCount) {
-                scheduleSuccessor(context.getScheduler(), key, stepCount);
+            if (!next.isCompleted()) {
+                scheduleSuccessor(context.getScheduler(), key, next);
             }
         } catch (SchedulerException | RuntimeException e) {
             // Quartz's only retry has no delay of its own.
@@ -69,10 +70,10 @@ record StepJob(GatewayClient gateway, StepTable steps) implements Job {
     }
 
     /** Retries by itself, because a refire of the job would send the effect again. */
-    private static void scheduleSuccessor(Scheduler scheduler, StepKey key, int stepCount) throws SchedulerException {
+    private static void scheduleSuccessor(Scheduler scheduler, StepKey key, Progress next) throws SchedulerException {
         while (true) {
             try {
-                scheduleStep(scheduler, new StepKey(key.workflowId(), key.stepIndex() + 1), stepCount, Instant.now());
+                scheduleStep(scheduler, key.workflowId(), next, next.computeDueTime());
                 return;
             } catch (JobPersistenceException e) {
                 LoggerFactory.getLogger(StepJob.class)

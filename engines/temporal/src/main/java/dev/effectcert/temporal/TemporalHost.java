@@ -2,6 +2,8 @@ package dev.effectcert.temporal;
 
 import dev.effectcert.adapter.StepBody;
 import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.RecurringSchedule;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.sdk.EngineHost;
@@ -16,6 +18,7 @@ import io.temporal.client.WorkflowClient;
 import io.temporal.client.WorkflowExecutionAlreadyStarted;
 import io.temporal.client.WorkflowNotFoundException;
 import io.temporal.client.WorkflowOptions;
+import io.temporal.client.schedules.ScheduleClient;
 import io.temporal.worker.Worker;
 import io.temporal.worker.WorkerFactory;
 import io.temporal.worker.WorkerOptions;
@@ -41,12 +44,14 @@ public final class TemporalHost implements EngineHost {
     private final GatewayClient gateway;
     private final WorkflowClient client;
     private final WorkflowClient dispatchClient;
+    private final TemporalSchedules schedules;
     private final Set<WorkerFactory> factories = ConcurrentHashMap.newKeySet();
 
     private TemporalHost(HostEnvironment environment) {
         gateway = new GatewayClient(environment, StepBody.ACK_TIMEOUT);
         client = TemporalClients.createClient(environment);
         dispatchClient = TemporalClients.createDispatchClient(environment);
+        schedules = new TemporalSchedules(ScheduleClient.newInstance(client.getWorkflowServiceStubs()));
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -59,11 +64,8 @@ public final class TemporalHost implements EngineHost {
 
     @Override
     public void startWorkflow(Workflow workflow) {
-        WorkflowOptions options = WorkflowOptions.newBuilder()
-                .setWorkflowId(workflow.workflowId())
+        WorkflowOptions options = createOptionsBuilder(workflow.workflowId())
                 .setWorkflowIdReusePolicy(WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE)
-                .setTaskQueue(StepGraphWorkflow.SHARED_QUEUE)
-                .setWorkflowTaskTimeout(WORKFLOW_TASK_TIMEOUT)
                 .build();
         try {
             client.newUntypedWorkflowStub("step-graph", options).start(workflow);
@@ -117,6 +119,33 @@ public final class TemporalHost implements EngineHost {
         }
     }
 
+    @Override
+    public void signalWorkflow(Signal signal) {
+        try {
+            client.newUntypedWorkflowStub(signal.workflowId()).signal("step", signal.stepIndex());
+        } catch (WorkflowNotFoundException _) {
+            // The workflow has completed.
+        }
+    }
+
+    @Override
+    public void createSchedule(RecurringSchedule schedule) {
+        schedules.createSchedule(
+                schedule, createOptionsBuilder(schedule.scheduleId()).build());
+    }
+
+    @Override
+    public void deleteSchedule(String scheduleId) {
+        schedules.deleteSchedule(scheduleId);
+    }
+
+    private static WorkflowOptions.Builder createOptionsBuilder(String workflowId) {
+        return WorkflowOptions.newBuilder()
+                .setWorkflowId(workflowId)
+                .setTaskQueue(StepGraphWorkflow.SHARED_QUEUE)
+                .setWorkflowTaskTimeout(WORKFLOW_TASK_TIMEOUT);
+    }
+
     private void startSharedWorker() {
         WorkerFactory factory = createFactory(client);
         // On a busy machine, class loading alone can outlast the default deadlock timeout of 1 s.
@@ -125,7 +154,7 @@ public final class TemporalHost implements EngineHost {
                 WorkerOptions.newBuilder()
                         .setDefaultDeadlockDetectionTimeout(WORKFLOW_TASK_TIMEOUT.toMillis())
                         .build());
-        worker.registerWorkflowImplementationTypes(StepGraphWorkflow.class);
+        worker.registerWorkflowImplementationTypes(StepGraphWorkflow.class, TickWorkflow.Implementation.class);
         worker.registerActivitiesImplementations(new StepActivity(gateway));
         factory.start();
     }
