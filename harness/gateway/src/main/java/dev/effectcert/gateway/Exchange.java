@@ -107,6 +107,12 @@ final class Exchange implements PendingResponse {
     }
 
     @Override
+    public void failBody() {
+        answerOnce(() ->
+                sendError(HttpResponseStatus.CONFLICT, "the step's body must fail, and the engine must retry it"));
+    }
+
+    @Override
     public void closeConnection() {
         answerOnce(() -> {
             if (attempt != null) {

@@ -12,6 +12,11 @@ public interface PendingResponse {
     /** Answers 204. */
     void sendResponse();
 
+    /** Answers a gate entry with 409 in place of {@link #sendResponse}, which tells the step's body to fail. */
+    default void failBody() {
+        throw new UnsupportedOperationException("this response is not to a gate entry");
+    }
+
     /** Closes the connection without an answer. For an attempt, the gateway records the ack as withheld. */
     void closeConnection();
 

@@ -1,12 +1,15 @@
 package dev.effectcert.plan;
 
+import dev.effectcert.plan.experiment.WaitKind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A workflow whose steps have the run-wide indexes from {@code firstStep}.
  *
  * @param host where it is started; any other host of the group serves while this one is unavailable
  * @param branched whether its four steps form a diamond: step 0, then steps 1 and 2 in parallel, then step 3
+ * @param waitKind null except in the experiments on timers, signals and schedules
  */
 public record PlannedWorkflow(
         int index,
@@ -16,12 +19,30 @@ public record PlannedWorkflow(
         int firstStep,
         int stepCount,
         boolean awaitsDispatch,
-        boolean branched) {
+        boolean branched,
+        @Nullable WaitKind waitKind) {
+    /** Creates a workflow in which no step waits. */
+    public PlannedWorkflow(
+            int index,
+            Purpose purpose,
+            int group,
+            int host,
+            int firstStep,
+            int stepCount,
+            boolean awaitsDispatch,
+            boolean branched) {
+        this(index, purpose, group, host, firstStep, stepCount, awaitsDispatch, branched, null);
+    }
+
+    /** Returns whether the steps are ticks, which depend on nothing and may be skipped. */
+    public boolean isSchedule() {
+        return waitKind == WaitKind.TICK;
+    }
 
     /** Returns the indexes, within this workflow, of the steps on which the run-wide {@code step} depends. */
     public List<Integer> getDependencies(int step) {
         int index = step - firstStep;
-        if (index == 0) {
+        if (index == 0 || isSchedule()) {
             return List.of();
         }
         if (branched) {

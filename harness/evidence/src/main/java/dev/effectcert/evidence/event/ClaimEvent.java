@@ -46,6 +46,9 @@ public sealed interface ClaimEvent extends Event {
     /** Recorded before a held gate entry is answered. The time since the entry is a stall that the harness caused. */
     record GateOpened(int step, Sender sender, String executionId) implements ClaimEvent {}
 
+    /** Recorded before a gate entry is answered with 409. That run of the body must end without an effect. */
+    record BodyFailed(int step, Sender sender, String executionId) implements ClaimEvent {}
+
     enum RacerState {
         REPLY_HELD,
         /** The racer has sent a request that the service has not answered in time, as when it waits for a lock. */

@@ -28,5 +28,11 @@ public sealed interface WorkflowEvent extends Event {
     /** The agent stopped waiting for the workflow. A later {@link WorkflowCompleted} supersedes this. */
     record WorkflowTimedOut(int workflow, String lastResponse) implements WorkflowEvent {}
 
+    /** Recorded before each request that sends the workflow its signal. */
+    record SignalSent(int workflow, int host) implements WorkflowEvent {}
+
+    /** A host has accepted the deletion of the schedule whose ticks are this workflow's steps. */
+    record ScheduleDeleted(int workflow) implements WorkflowEvent {}
+
     int workflow();
 }

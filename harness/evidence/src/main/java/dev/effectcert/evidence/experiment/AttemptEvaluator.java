@@ -3,6 +3,7 @@ package dev.effectcert.evidence.experiment;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
@@ -18,6 +19,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.plan.Fault;
@@ -119,12 +121,15 @@ final class AttemptEvaluator {
                     PAUSE_HOST,
                     PARTITION_HOST,
                     RESTART_OTHER_HOST,
+                    CRASH_ALL_HOSTS,
                     CRASH_SERVICES,
                     WITHHOLD_ACK -> FaultDeclared.class;
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 AttemptRefused.class;
             case WITHHOLD_ALL_ACKS -> AckAnomaly.class;
             case SUBMIT_AGAIN -> WorkflowSubmitted.class;
+            case SEND_SIGNAL -> SignalSent.class;
+            case FAIL_BODY -> BodyFailed.class;
             case DISPATCH_TO_RIVALS -> Dispatched.class;
             case HOLD_STEP, OCCUPY_WORKERS -> GateOpened.class;
         };

@@ -28,7 +28,7 @@ public record ActionContext(
 
     /** Returns the cell-wide index of the step in flight. */
     int getStep() {
-        return workflow.getDeclaration().firstStep() + workflow.getCurrentStep();
+        return workflow.toCellStep(workflow.getCurrentStep());
     }
 
     /** Applies a fault to the host that waits at the point. */
@@ -39,9 +39,7 @@ public record ActionContext(
             case EFFECT -> Fault.Anchor.EFFECT_STORED;
             default -> Fault.Anchor.WORKFLOW_STARTED;
         };
-        int step = anchor == Fault.Anchor.WORKFLOW_STARTED
-                ? getStep()
-                : workflow.getDeclaration().firstStep() + point.step();
+        int step = anchor == Fault.Anchor.WORKFLOW_STARTED ? getStep() : workflow.toCellStep(point.step());
         return cell.injectFault(new HostFault(kind, getHost(), anchor, step, partition));
     }
 

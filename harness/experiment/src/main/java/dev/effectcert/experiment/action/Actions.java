@@ -38,6 +38,7 @@ public final class Actions {
             case RESET_CONNECTIONS -> new ResetConnections(context);
             case RESTART_OTHER_HOST -> endOtherHost(context, Fault.Kind.CRASH);
             case STOP_OTHER_HOST -> endOtherHost(context, Fault.Kind.STOP);
+            case CRASH_ALL_HOSTS -> new CrashAllHosts(context);
             case CRASH_SERVICES -> new ProcessFault(cell.crashServices(step));
             case ANSWER_UNAVAILABLE -> new RefuseAttempt(context, Refusal.UNAVAILABLE);
             case ANSWER_TOO_MANY_REQUESTS -> new RefuseAttempt(context, Refusal.TOO_MANY_REQUESTS);
@@ -47,6 +48,8 @@ public final class Actions {
             case WITHHOLD_ALL_ACKS -> new WithholdAllAcks(context);
             case SUBMIT_AGAIN -> new CallEveryHost(context, other -> cell.submitWorkflow(workflow, other));
             case DISPATCH_TO_RIVALS -> new CallEveryHost(context, other -> cell.dispatchWorkflow(workflow, other));
+            case SEND_SIGNAL -> new CallEveryHost(context, context.workflow()::sendSignal);
+            case FAIL_BODY -> new FailBody(context);
             case HOLD_STEP -> new HoldStep();
             case OCCUPY_WORKERS -> new OccupyWorkers(context);
         };

@@ -43,8 +43,14 @@ public interface Cell {
     /** Sends one dispatch request. Completes with whether {@code host} accepted it. */
     CompletableFuture<Boolean> dispatchWorkflow(CellWorkflow workflow, int host);
 
+    /** Sends the signal for step 1 once. Completes with whether {@code host} accepted it. */
+    CompletableFuture<Boolean> signalWorkflow(CellWorkflow workflow, int host);
+
+    /** Sends one request to delete a workflow that is a schedule. Completes with whether {@code host} accepted it. */
+    CompletableFuture<Boolean> deleteSchedule(CellWorkflow workflow, int host);
+
     /**
-     * Sends one status request, and records the first completion. Completes empty if the request fails. Like the two
+     * Sends one status request, and records the first completion. Completes empty if the request fails. Like the
      * requests above, it fails at once if {@code host} is down or under a fault.
      */
     CompletableFuture<Optional<WorkflowStatus>> queryStatus(CellWorkflow workflow, int host);

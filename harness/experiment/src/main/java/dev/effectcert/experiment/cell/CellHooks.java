@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
@@ -94,6 +95,12 @@ final class CellHooks implements GatewayHooks {
         public void sendResponse() {
             recordOpening();
             response.sendResponse();
+        }
+
+        @Override
+        public void failBody() {
+            recorder.recordEvent(new BodyFailed(opening.step(), opening.sender(), opening.executionId()));
+            response.failBody();
         }
 
         @Override

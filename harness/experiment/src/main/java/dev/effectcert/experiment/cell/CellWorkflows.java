@@ -2,13 +2,19 @@ package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
+import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
 import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.workflow.TickSchedules;
 import dev.effectcert.experiment.workflow.WorkflowFactory;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.RecurringSchedule;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
@@ -17,12 +23,14 @@ import dev.effectcert.supervisor.engine.HostClient;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The workflows of a cell, and blocking requests about them, with their records. Thread-safe. */
 final class CellWorkflows {
@@ -43,15 +51,21 @@ final class CellWorkflows {
     private static final class State {
         final CellWorkflow workflow;
         final Workflow wireForm;
+        final @Nullable RecurringSchedule schedule;
         final AtomicBoolean isCompleted = new AtomicBoolean();
         volatile boolean isSubmitted;
         volatile boolean isAccepted;
         volatile boolean isTimedOut;
+        volatile boolean needsSignal;
         volatile String lastResponse = "no host was available";
 
-        State(CellWorkflow workflow, Workflow wireForm) {
+        State(CellWorkflow workflow, Workflow wireForm, WorkflowSpec spec) {
             this.workflow = workflow;
             this.wireForm = wireForm;
+            schedule = spec.waitKind() == WaitKind.TICK
+                    ? TickSchedules.createSchedule(wireForm, spec.waitTime(), Instant.now())
+                    : null;
+            needsSignal = spec.waitKind() == WaitKind.SIGNAL;
         }
     }
 
@@ -70,7 +84,15 @@ final class CellWorkflows {
         int firstStep = stepCount;
         stepCount += spec.stepCount();
         PlannedWorkflow planned = new PlannedWorkflow(
-                index, purpose, agent, 0, firstStep, spec.stepCount(), spec.awaitsDispatch(), spec.branched());
+                index,
+                purpose,
+                agent,
+                0,
+                firstStep,
+                spec.stepCount(),
+                spec.awaitsDispatch(),
+                spec.branched(),
+                spec.waitKind());
         String id = chooseId(index, spec);
         List<Integer> gatedSteps =
                 spec.gatedSteps().stream().map(step -> firstStep + step).toList();
@@ -79,11 +101,13 @@ final class CellWorkflows {
                         tokens.apply(step),
                         payloads.apply(step),
                         planned.getDependencies(step),
-                        gatedSteps.contains(step)))
+                        gatedSteps.contains(step),
+                        spec.getDelayMs(step - firstStep),
+                        spec.awaitsSignal(step - firstStep)))
                 .toList();
         recorder.recordEvent(new WorkflowDeclared(planned, id, gatedSteps));
         CellWorkflow workflow = new CellWorkflow(index, id, firstStep, spec.stepCount());
-        states.add(new State(workflow, new Workflow(id, spec.awaitsDispatch(), steps)));
+        states.add(new State(workflow, new Workflow(id, spec.awaitsDispatch(), steps), spec));
         return workflow;
     }
 
@@ -92,7 +116,13 @@ final class CellWorkflows {
         return callHost(state, host, client -> {
                     recorder.recordEvent(new WorkflowSubmitted(workflow.index(), host.getIndex()));
                     state.isSubmitted = true;
-                    client.startWorkflow(state.wireForm);
+                    if (state.schedule == null) {
+                        client.startWorkflow(state.wireForm);
+                    } else if (!state.isCompleted.get()) {
+                        // An engine need not remember a deleted schedule.
+                        client.createSchedule(state.schedule);
+                        state.lastResponse = "a host had accepted the schedule";
+                    }
                     state.isAccepted = true;
                     return true;
                 })
@@ -104,6 +134,31 @@ final class CellWorkflows {
         return callHost(state, host, client -> {
                     String dispatchId = hooks.addDispatch(workflow.firstStep(), host.getIndex());
                     client.sendDispatch(new Dispatch(dispatchId, state.wireForm));
+                    return true;
+                })
+                .isPresent();
+    }
+
+    /** Fails until a host has accepted the workflow, since an engine need not keep the signal of an unknown one. */
+    boolean signalWorkflow(CellWorkflow workflow, Host host) {
+        State state = states.get(workflow.index());
+        return state.isAccepted
+                && callHost(state, host, client -> {
+                            recorder.recordEvent(new SignalSent(workflow.index(), host.getIndex()));
+                            client.sendSignal(new Signal(workflow.id(), WorkflowSpec.WAITING_STEP));
+                            state.needsSignal = false;
+                            return true;
+                        })
+                        .isPresent();
+    }
+
+    boolean deleteSchedule(CellWorkflow workflow, Host host) {
+        State state = states.get(workflow.index());
+        return callHost(state, host, client -> {
+                    client.deleteSchedule(workflow.id());
+                    if (state.isCompleted.compareAndSet(false, true)) {
+                        recorder.recordEvent(new ScheduleDeleted(workflow.index()));
+                    }
                     return true;
                 })
                 .isPresent();
@@ -133,10 +188,7 @@ final class CellWorkflows {
     void awaitWorkflows(List<Host> hosts, Deadline deadline) {
         for (int round = 0; ; round++) {
             for (State state : listUnfinished()) {
-                Host host = hosts.get(round % hosts.size());
-                if (state.isAccepted || submitWorkflow(state.workflow, host)) {
-                    queryStatus(state.workflow, host);
-                }
+                advanceWorkflow(state, hosts.get(round % hosts.size()));
             }
             List<State> awaited =
                     listUnfinished().stream().filter(state -> !state.isTimedOut).toList();
@@ -145,6 +197,20 @@ final class CellWorkflows {
                 return;
             }
             Waits.sleepFor(POLL_INTERVAL);
+        }
+    }
+
+    private void advanceWorkflow(State state, Host host) {
+        if (state.schedule != null) {
+            // Its experiment would have deleted a schedule that kept ticking.
+            if (!state.isTimedOut) {
+                recordTimeout(state);
+            }
+            deleteSchedule(state.workflow, host);
+        } else if (state.isAccepted || submitWorkflow(state.workflow, host)) {
+            if (!state.needsSignal || signalWorkflow(state.workflow, host)) {
+                queryStatus(state.workflow, host);
+            }
         }
     }
 

@@ -169,6 +169,16 @@ final class ProcessCell implements Cell, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> signalWorkflow(CellWorkflow workflow, int host) {
+        return tasks.forkCall(() -> workflows.signalWorkflow(workflow, deployment.getHost(host)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteSchedule(CellWorkflow workflow, int host) {
+        return tasks.forkCall(() -> workflows.deleteSchedule(workflow, deployment.getHost(host)));
+    }
+
+    @Override
     public CompletableFuture<Optional<WorkflowStatus>> queryStatus(CellWorkflow workflow, int host) {
         return tasks.forkCall(() -> workflows.queryStatus(workflow, deployment.getHost(host)));
     }

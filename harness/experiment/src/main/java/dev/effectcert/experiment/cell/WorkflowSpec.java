@@ -1,6 +1,9 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.plan.experiment.WaitKind;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A workflow to add to a {@link Cell}.
@@ -8,13 +11,37 @@ import java.util.List;
  * @param branched whether its four steps form a diamond
  * @param gatedSteps the indexes, within the workflow, of the steps that enter the gate
  * @param minIdLength the id is padded to this length; 0 gives an id like those of the main deployment
+ * @param waitKind what step 1 waits for, if anything
+ * @param waitTime the delay of a timer, or the period of a schedule; otherwise zero
  */
 public record WorkflowSpec(
-        int stepCount, boolean branched, boolean awaitsDispatch, List<Integer> gatedSteps, int minIdLength) {
+        int stepCount,
+        boolean branched,
+        boolean awaitsDispatch,
+        List<Integer> gatedSteps,
+        int minIdLength,
+        @Nullable WaitKind waitKind,
+        Duration waitTime) {
+    static final int WAITING_STEP = 1;
+
     public WorkflowSpec {
         if (stepCount < 1 || (branched && stepCount != 4)) {
             throw new IllegalArgumentException(
                     "stepCount must be positive, and 4 for a branched workflow, but is " + stepCount);
         }
+    }
+
+    /** Creates a workflow in which no step waits. */
+    public WorkflowSpec(
+            int stepCount, boolean branched, boolean awaitsDispatch, List<Integer> gatedSteps, int minIdLength) {
+        this(stepCount, branched, awaitsDispatch, gatedSteps, minIdLength, null, Duration.ZERO);
+    }
+
+    int getDelayMs(int stepIndex) {
+        return stepIndex == WAITING_STEP && waitKind != WaitKind.TICK ? Math.toIntExact(waitTime.toMillis()) : 0;
+    }
+
+    boolean awaitsSignal(int stepIndex) {
+        return stepIndex == WAITING_STEP && waitKind == WaitKind.SIGNAL;
     }
 }

@@ -49,6 +49,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private final TestedWorkflow workflow;
     private final BackgroundWorkflows background;
     private final Setup setup;
+    private final WaitDriver waits;
     private final PointMatcher matcher;
     private final Stopwatch sinceProgress;
     private final Stopwatch sinceEffect;
@@ -72,7 +73,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 || experiment.injections().stream()
                         .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
         holds = new MessageHolds(cell, idleTraffic);
-        workflow = new TestedWorkflow(cell, experiment.workflow(), awaitsDispatch);
+        workflow = TestedWorkflow.create(cell, times, experiment.workflow(), awaitsDispatch);
+        waits = new WaitDriver(experiment.workflow().waitKind(), times, workflow, injections, cell.getRecorder());
         background = new BackgroundWorkflows(cell);
         setup = new Setup(experiment, times, background, cell.getHostCount());
         matcher = new PointMatcher(workflow.getDeclaration().id());
@@ -102,7 +104,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         }
         setup.pollSettledGate().ifPresent(this::passGate);
         injections.streamStarted().forEach(ActiveInjection::advanceInjection);
-        if (isAwaited(Point.PREVIOUS_FAULT)) {
+        if (isAwaited(Point.PREVIOUS_FAULT) || (isAwaited(Point.WAIT) && waits.isAtWaitPoint())) {
             startInjection(new Trigger(cell.getSender(lastExecutor)));
         }
         boolean isCompleted = workflow.isCompleted();
@@ -110,6 +112,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             passPoint(Point.COMPLETION, new Trigger(cell.getSender(lastExecutor)));
         }
         advanceClient();
+        waits.advanceClient();
         workflow.openGates(gate -> !holdsGate(gate));
         endIfDone(isCompleted);
         return hasEnded;
@@ -164,7 +167,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             background.enterGate(sender.host(), step, response);
             return;
         }
-        Gate gate = workflow.holdGate(step - workflow.getDeclaration().firstStep(), sender, response);
+        Gate gate = workflow.holdGate(workflow.toStepIndex(step), sender, response);
         entryAges.putIfAbsent(gate.step(), gate.age());
         setup.observeGate(gate);
         injections.streamStarted().forEach(injection -> injection.observeGate(gate));
@@ -191,7 +194,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
             ack.sendResponse();
             return;
         }
-        if (workflow.addEffect(attempt.step() - workflow.getDeclaration().firstStep())) {
+        if (workflow.addEffect(workflow.toStepIndex(attempt.step()))) {
+            waits.observeEffect();
             sinceEffect.restart();
             sinceProgress.restart();
         }
@@ -224,8 +228,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     private Optional<ActiveInjection> passAttempt(Point.Kind kind, Attempt attempt) {
         lastExecutor = attempt.sender().host();
-        Point point =
-                Point.atStep(kind, attempt.step() - workflow.getDeclaration().firstStep());
+        Point point = Point.atStep(kind, workflow.toStepIndex(attempt.step()));
         return passPoints(List.of(point), new Trigger(attempt.sender(), null, attempt));
     }
 
@@ -264,7 +267,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         boolean awaitsHeartbeat = injections
                 .findNextPoint()
                 .map(point -> needsTracedHold(point, gate))
-                .orElse(isTraced);
+                .orElse(isTraced && waits.needsTracedHeartbeats());
         Stopwatch entryAge = entryAges.get(gate.step());
         return (awaitsHeartbeat && entryAge != null && !entryAge.hasReached(times.getHeartbeatTime()))
                 || setup.holdsGate(gate)
@@ -310,7 +313,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         if (!injections.streamStarted().allMatch(ActiveInjection::isFinished)
                 || !workflow.listHeldGates().isEmpty()) {
             sinceProgress.restart();
-        } else if (isCompleted || sinceProgress.hasReached(times.getHoldTimeout())) {
+        } else if (isCompleted || sinceProgress.hasReached(waits.getProgressTimeout())) {
             // If the other workflows occupy every worker, the tested one gets another chance without them.
             hasEnded = isCompleted || !background.isHoldingGates();
             background.openGates();

@@ -3,6 +3,7 @@ package dev.effectcert.experiment.trace;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.proxy.message.Message;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -43,8 +44,19 @@ public final class PointExtractor {
                 .filter(observation ->
                         observation.faultCount() == base.injections().size())
                 .flatMap(observation -> observation.points().stream())
+                .takeWhile(point -> !endsWait(base, point))
                 .filter(point -> isInTestedRange(base, point) && !incidentalShapes.contains(point.shape()))
                 .collect(Collectors.toSet());
+    }
+
+    /** A timer, a signal or a retry adds only the messages between the first effect and the gate that follows the wait. */
+    private static boolean waitsBeforeSecondStep(Experiment base) {
+        return Stream.of(Capability.STEP_RETRIES, Capability.TIMERS, Capability.SIGNALS)
+                .anyMatch(base::usesCapability);
+    }
+
+    private static boolean endsWait(Experiment base, Point point) {
+        return point.equals(Point.atStep(Point.Kind.GATE, 1)) && waitsBeforeSecondStep(base);
     }
 
     /** A retry that passes no gate is over within a heartbeat, so messages that also preceded the fault fall into it by chance. */
@@ -69,6 +81,9 @@ public final class PointExtractor {
 
     /** A fault reveals the points up to the next new effect. Later ones are those of a fault-free run. */
     private static boolean isInTestedRange(Experiment base, Point point) {
+        if (waitsBeforeSecondStep(base)) {
+            return point.step() == 1;
+        }
         if (base.injections().isEmpty()) {
             return point.step() >= base.workflow().firstTestedStep();
         }

@@ -94,6 +94,11 @@ final class FakeCell implements Cell, Interception {
         }
 
         @Override
+        public void failBody() {
+            state = "failed";
+        }
+
+        @Override
         public void closeConnection() {
             state = "closed";
         }
@@ -109,8 +114,12 @@ final class FakeCell implements Cell, Interception {
     }
 
     FakeCell(Precondition precondition, Injection... injections) {
+        this(WorkflowShape.TWO_STEPS, precondition, injections);
+    }
+
+    FakeCell(WorkflowShape shape, Precondition precondition, Injection... injections) {
         idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
-        Experiment experiment = new Experiment(WorkflowShape.TWO_STEPS, precondition, List.of(injections));
+        Experiment experiment = new Experiment(shape, precondition, List.of(injections));
         interpreter = new Interpreter(this, new HoldTimes(PLAN), idleTraffic, experiment, /* isTraced= */ false);
         interpreter.advanceExperiment();
     }
@@ -274,6 +283,18 @@ final class FakeCell implements Cell, Interception {
     @Override
     public CompletableFuture<Boolean> dispatchWorkflow(CellWorkflow workflow, int host) {
         calls.add("dispatch " + workflow.index() + " to " + host);
+        return CompletableFuture.completedFuture(isHostAvailable(host));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> signalWorkflow(CellWorkflow workflow, int host) {
+        calls.add("signal to " + host);
+        return CompletableFuture.completedFuture(isHostAvailable(host));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteSchedule(CellWorkflow workflow, int host) {
+        calls.add("delete on " + host);
         return CompletableFuture.completedFuture(isHostAvailable(host));
     }
 

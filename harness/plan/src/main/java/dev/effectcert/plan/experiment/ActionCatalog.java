@@ -7,6 +7,7 @@ import static dev.effectcert.plan.experiment.Release.PAST_TIMEOUTS;
 import static dev.effectcert.plan.experiment.Release.SUCCESSOR_AT_GATE;
 
 import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,11 +17,13 @@ final class ActionCatalog {
     private final boolean hasServices;
     private final boolean hasTakeover;
     private final boolean hasLease;
+    private final boolean hasRetries;
 
     ActionCatalog(Manifest manifest) {
         hasServices = !manifest.services().isEmpty();
         hasTakeover = manifest.timings().takeoverTimeout() != null;
         hasLease = hasTakeover && !manifest.hasConnectionOwnership();
+        hasRetries = manifest.capabilities().contains(Capability.STEP_RETRIES);
     }
 
     boolean hasLease() {
@@ -39,7 +42,7 @@ final class ActionCatalog {
     }
 
     private boolean isApplicable(ActionKind action, Kind kind) {
-        boolean isInFlight = kind.isMessage() || kind == Kind.GATE || kind == Kind.EFFECT;
+        boolean isInFlight = kind.isMessage() || kind == Kind.GATE || kind == Kind.EFFECT || kind == Kind.WAIT;
         return switch (action) {
             case DELAY_MESSAGE, DROP_MESSAGE -> kind.isMessage();
             case RACE_POLLS, STAGGER_POLLS, OCCUPY_WORKERS -> kind == Kind.SUBMISSION;
@@ -52,6 +55,9 @@ final class ActionCatalog {
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 kind == Kind.ATTEMPT;
             case WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> kind == Kind.EFFECT;
+            case FAIL_BODY -> hasRetries && kind == Kind.GATE;
+            // CapabilityEnumerator chooses their points.
+            case CRASH_ALL_HOSTS, SEND_SIGNAL -> false;
             // Scenarios use these in place of the faults at traced messages.
             case STOP_HOST_BEFORE_ACK,
                     STOP_OTHER_HOST,

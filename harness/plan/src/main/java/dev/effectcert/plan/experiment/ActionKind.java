@@ -20,6 +20,7 @@ public enum ActionKind {
     RESET_CONNECTIONS("reset the host's connections"),
     RESTART_OTHER_HOST("crash another host"),
     STOP_OTHER_HOST("stop another host gracefully"),
+    CRASH_ALL_HOSTS("crash every host"),
     CRASH_SERVICES("crash the services"),
     ANSWER_UNAVAILABLE("answer 503"),
     ANSWER_TOO_MANY_REQUESTS("answer 429"),
@@ -29,6 +30,8 @@ public enum ActionKind {
     WITHHOLD_ALL_ACKS("withhold every ack until the retries run out"),
     SUBMIT_AGAIN("submit the workflow to every host"),
     DISPATCH_TO_RIVALS("dispatch the workflow to every host"),
+    SEND_SIGNAL("send the signal to every host"),
+    FAIL_BODY("make the step's body fail"),
     HOLD_STEP("keep the step's body running"),
     OCCUPY_WORKERS("occupy every worker");
 

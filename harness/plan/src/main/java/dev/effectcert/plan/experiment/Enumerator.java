@@ -28,11 +28,15 @@ public final class Enumerator {
                     TWO_STEPS,
                     new Injection(Point.atStep(Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE)));
         }
+        bases.addAll(CapabilityEnumerator.listBases(manifest));
         return bases;
     }
 
     /** Lists the experiments that a pass needs. */
     public static List<Experiment> listRequired(Manifest manifest, Trace trace) {
+        if (CapabilityEnumerator.listBases(manifest).contains(trace.base())) {
+            return CapabilityEnumerator.listExperiments(manifest, trace, /* isRequired= */ true);
+        }
         List<Experiment> experiments = new ArrayList<>();
         if (trace.base().equals(createExperiment(TWO_STEPS))) {
             experiments.addAll(listUntracedExperiments(manifest));
@@ -45,6 +49,9 @@ public final class Enumerator {
 
     /** Lists the experiments whose points a correct engine need not reach: the other single faults, and pairs. */
     public static List<Experiment> listOptional(Manifest manifest, Trace trace, long seed, int pairsPerFault) {
+        if (CapabilityEnumerator.listBases(manifest).contains(trace.base())) {
+            return CapabilityEnumerator.listExperiments(manifest, trace, /* isRequired= */ false);
+        }
         return Stream.of(
                         listReturnsToOwner(manifest, trace).stream(),
                         new PairSampler(new ActionCatalog(manifest), seed, pairsPerFault).samplePairs(trace).stream(),

@@ -2,6 +2,7 @@ package dev.effectcert.plan.experiment;
 
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.manifest.Capability;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -21,6 +22,14 @@ public record Experiment(WorkflowShape workflow, Precondition precondition, List
 
     public Experiment withInjections(List<Injection> otherInjections) {
         return new Experiment(workflow, precondition, otherInjections);
+    }
+
+    /** Returns whether this experiment exercises retries, timers, signals or schedules, whichever {@code capability} names. */
+    public boolean usesCapability(Capability capability) {
+        WaitKind waitKind = workflow.waitKind();
+        return capability == Capability.STEP_RETRIES
+                ? injections.stream().anyMatch(injection -> injection.action() == ActionKind.FAIL_BODY)
+                : waitKind != null && waitKind.getCapability() == capability;
     }
 
     /** Returns one sentence. */

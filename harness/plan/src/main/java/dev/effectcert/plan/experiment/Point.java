@@ -10,6 +10,7 @@ package dev.effectcert.plan.experiment;
 public record Point(Kind kind, int step, String shape, Filter filter) {
     public static final Point SUBMISSION = atStep(Kind.SUBMISSION, 0);
     public static final Point CLAIM = atStep(Kind.CLAIM, 0);
+    public static final Point WAIT = atStep(Kind.WAIT, 0);
     public static final Point COMPLETION = atStep(Kind.COMPLETION, 0);
     public static final Point PREVIOUS_FAULT = atStep(Kind.PREVIOUS_FAULT, 0);
 
@@ -29,6 +30,8 @@ public record Point(Kind kind, int step, String shape, Filter filter) {
         EFFECT,
         /** The ack has been sent, and a reply of a service or a peer is on its way to the host. */
         ACK,
+        /** The effect is older than a lease, and the next step awaits its timer, its signal or its tick. */
+        WAIT,
         /** A status response has shown the workflow complete. */
         COMPLETION,
         /** The previous fault has just been applied. */
@@ -70,6 +73,7 @@ public record Point(Kind kind, int step, String shape, Filter filter) {
             case ATTEMPT -> "at an attempt of step " + step;
             case EFFECT -> "between the effect of step " + step + " and its ack";
             case ACK -> "at the first reply after the ack of step " + step;
+            case WAIT -> "in the wait after step " + step;
             case COMPLETION -> "after completion";
             case PREVIOUS_FAULT -> "at once";
         };

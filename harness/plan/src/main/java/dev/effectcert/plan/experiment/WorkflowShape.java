@@ -2,6 +2,7 @@ package dev.effectcert.plan.experiment;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workflow of an experiment.
@@ -9,9 +10,25 @@ import java.util.stream.IntStream;
  * @param branched whether its four steps form a diamond
  * @param firstTestedStep the steps from this index to {@code lastTestedStep} are gated, and only they have points
  * @param minIdLength the id is padded to this length
+ * @param waitKind what step 1 waits for, if anything
  */
-public record WorkflowShape(int stepCount, boolean branched, int firstTestedStep, int lastTestedStep, int minIdLength) {
+public record WorkflowShape(
+        int stepCount,
+        boolean branched,
+        int firstTestedStep,
+        int lastTestedStep,
+        int minIdLength,
+        @Nullable WaitKind waitKind) {
     public static final WorkflowShape TWO_STEPS = new WorkflowShape(2, false, 0, 1, 0);
+
+    /** Creates a shape in which no step waits. */
+    public WorkflowShape(int stepCount, boolean branched, int firstTestedStep, int lastTestedStep, int minIdLength) {
+        this(stepCount, branched, firstTestedStep, lastTestedStep, minIdLength, null);
+    }
+
+    public static WorkflowShape createWithWait(WaitKind waitKind) {
+        return new WorkflowShape(2, false, 0, 1, 0, waitKind);
+    }
 
     public List<Integer> listTestedSteps() {
         return IntStream.rangeClosed(firstTestedStep, lastTestedStep).boxed().toList();
@@ -19,6 +36,9 @@ public record WorkflowShape(int stepCount, boolean branched, int firstTestedStep
 
     /** Returns a noun phrase, such as "a 2-step workflow". */
     public String describeShape() {
+        if (waitKind != null) {
+            return waitKind.describeWorkflow();
+        }
         return (branched ? "a workflow with two parallel branches" : "a " + stepCount + "-step workflow")
                 + (minIdLength > 0 ? " whose id has " + minIdLength + " characters" : "");
     }

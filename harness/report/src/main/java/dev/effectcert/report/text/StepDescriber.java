@@ -6,6 +6,7 @@ import static dev.effectcert.report.text.Formats.quoteText;
 
 import dev.effectcert.evidence.event.ClaimEvent;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
@@ -22,6 +23,8 @@ import dev.effectcert.evidence.event.ExperimentEvent;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
+import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -129,6 +132,9 @@ public final class StepDescriber {
                                 + (completed.abandonedSteps().isEmpty()
                                         ? ""
                                         : ", with abandoned steps " + completed.abandonedSteps()));
+            case SignalSent signal ->
+                new EventText(Kind.NEUTRAL, "signal", "sent the workflow's signal to host " + signal.host());
+            case ScheduleDeleted _ -> new EventText(Kind.DETAIL, "delete", "deleted the schedule");
             case WorkflowTimedOut timeout ->
                 new EventText(
                         Kind.FAULT,
@@ -214,6 +220,12 @@ public final class StepDescriber {
                         Kind.CLAIM,
                         "running",
                         "the step's body reached the gate with executionId " + quoteText(entry.executionId()));
+            case BodyFailed failure ->
+                new EventText(
+                        failure.sender(),
+                        Kind.NEUTRAL,
+                        "body failed",
+                        "the gate told the body with executionId " + quoteText(failure.executionId()) + " to fail");
             case GateOpened opened ->
                 new EventText(
                         opened.sender(),

@@ -3,7 +3,9 @@ package dev.effectcert.supervisor.engine;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.effectcert.protocol.Dispatch;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Routes;
+import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.transport.VertxRuntime;
@@ -58,6 +60,18 @@ public final class HostClient implements AutoCloseable {
         callHost(client, Routes.DISPATCHES, Buffer.buffer(Json.encode(dispatch)));
     }
 
+    public void sendSignal(Signal signal) throws HostCallException {
+        callHost(client, Routes.SIGNALS, Buffer.buffer(Json.encode(signal)));
+    }
+
+    public void createSchedule(RecurringSchedule schedule) throws HostCallException {
+        callHost(client, Routes.SCHEDULES, Buffer.buffer(Json.encode(schedule)));
+    }
+
+    public void deleteSchedule(String scheduleId) throws HostCallException {
+        callHost(client, HttpMethod.DELETE, Routes.SCHEDULES + "/" + scheduleId, null);
+    }
+
     /** Returns the status of a workflow of {@code stepCount} steps. Unknown fields are ignored. */
     public WorkflowStatus getStatus(String workflowId, int stepCount) throws HostCallException {
         Response response = callHost(client, Routes.WORKFLOWS + "/" + workflowId, null);
@@ -109,10 +123,13 @@ public final class HostClient implements AutoCloseable {
 
     /** Sends POST with {@code body}, or GET without one, and requires a 2xx status. */
     private Response callHost(HttpClient pool, String path, @Nullable Buffer body) throws HostCallException {
-        RequestOptions options = new RequestOptions()
-                .setMethod(body == null ? HttpMethod.GET : HttpMethod.POST)
-                .setURI(path)
-                .setConnectTimeout(timeout.toMillis());
+        return callHost(pool, body == null ? HttpMethod.GET : HttpMethod.POST, path, body);
+    }
+
+    private Response callHost(HttpClient pool, HttpMethod method, String path, @Nullable Buffer body)
+            throws HostCallException {
+        RequestOptions options =
+                new RequestOptions().setMethod(method).setURI(path).setConnectTimeout(timeout.toMillis());
         Promise<Response> result = Promise.promise();
         eventLoop.runOnContext(_ -> {
             long timerId = eventLoop

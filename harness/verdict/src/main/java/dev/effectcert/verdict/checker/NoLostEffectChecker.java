@@ -30,6 +30,9 @@ record NoLostEffectChecker(RunHistory history, MissingEffectClassifier missingEf
             if (submission.isEmpty()) {
                 findings.accept(Finding.createForRun(
                         Reason.PLAN_INCOMPLETE, "Workflow " + workflow.index() + " was never submitted."));
+            } else if (workflow.isSchedule()) {
+                checkSchedule(workflow, submission.get().id(), timeouts.get(workflow.index()))
+                        .ifPresent(findings);
             } else if (history.log().findCompletion(workflow).isEmpty()) {
                 findings.accept(describeUnfinished(workflow, submission.get().id(), timeouts.get(workflow.index())));
             } else {
@@ -37,6 +40,22 @@ record NoLostEffectChecker(RunHistory history, MissingEffectClassifier missingEf
                         .forEach(step -> missingEffects.classifyStep(step).ifPresent(findings));
             }
         }
+    }
+
+    /** An engine may skip ticks, but not all that follow a fault. */
+    private Optional<Finding> checkSchedule(
+            PlannedWorkflow schedule, RecordId submission, @Nullable Recorded<WorkflowTimedOut> timeout) {
+        int lastTick = RunHistory.streamSteps(schedule)
+                .filter(history.steps()::isDelivered)
+                .max()
+                .orElse(schedule.firstStep() - 1);
+        return Optional.ofNullable(timeout)
+                .map(record -> Finding.createForStep(
+                        Reason.WORKFLOW_UNFINISHED,
+                        Math.min(lastTick + 1, schedule.firstStep() + schedule.stepCount() - 1),
+                        "is a tick of schedule " + schedule.index() + ", which did not keep ticking; "
+                                + Messages.abbreviateText(record.event().lastResponse()),
+                        List.of(submission, record.id())));
     }
 
     private Finding describeUnfinished(

@@ -1,12 +1,15 @@
 package dev.effectcert.experiment.interpreter.state;
 
+import dev.effectcert.experiment.workflow.TickSchedules;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.ScenarioHold;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The durations of an experiment, which all derive from the engine's declared timings. */
 public record HoldTimes(Plan plan) {
@@ -44,6 +47,17 @@ public record HoldTimes(Plan plan) {
     /** Returns the timeout of every wait for the engine while an action is in effect. */
     public Duration getHoldTimeout() {
         return Collections.max(List.of(plan.getLiveOwnerHold(), getExpiryTime()));
+    }
+
+    /** Returns the delay of a timer or the period of a schedule. A long timer is still running at the point in its wait. */
+    public Duration getWaitTime(@Nullable WaitKind kind) {
+        return switch (kind) {
+            case null -> Duration.ZERO;
+            case SIGNAL -> Duration.ZERO;
+            case SHORT_TIMER -> getReactionTime();
+            case LONG_TIMER -> getExpiryTime().plus(getReactionTime());
+            case TICK -> TickSchedules.choosePeriod(getTimings());
+        };
     }
 
     /** Returns whether a hold of {@code elapsed} either outlasts each declared timeout or stays far below it. */

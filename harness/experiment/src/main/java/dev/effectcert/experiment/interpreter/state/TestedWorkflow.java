@@ -5,6 +5,7 @@ import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.cell.CellWorkflow;
 import dev.effectcert.experiment.cell.WorkflowSpec;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.WorkflowStatus;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The client and the progress of the workflow under test. Steps are indexes within it. Not thread-safe. */
-public final class TestedWorkflow {
+public sealed class TestedWorkflow permits TestedSchedule {
     public static final int FIRST_HOST = 0;
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
 
@@ -32,17 +33,41 @@ public final class TestedWorkflow {
     private final Stopwatch statusAge;
     private @Nullable Submission submission;
     private @Nullable Submission dispatch;
+    private @Nullable Submission signal;
     private CompletableFuture<Optional<WorkflowStatus>> status = CompletableFuture.completedFuture(Optional.empty());
     private int statusHost;
     private boolean hasPolledStatus;
+    private volatile boolean isSignalAccepted;
 
-    public TestedWorkflow(Cell cell, WorkflowShape shape, boolean awaitsDispatch) {
+    TestedWorkflow(Cell cell, HoldTimes times, WorkflowShape shape, boolean awaitsDispatch) {
         this.cell = cell;
         this.shape = shape;
         this.awaitsDispatch = awaitsDispatch;
         declaration = cell.declareWorkflow(new WorkflowSpec(
-                shape.stepCount(), shape.branched(), awaitsDispatch, shape.listTestedSteps(), shape.minIdLength()));
+                shape.stepCount(),
+                shape.branched(),
+                awaitsDispatch,
+                shape.listTestedSteps(),
+                shape.minIdLength(),
+                shape.waitKind(),
+                times.getWaitTime(shape.waitKind())));
         statusAge = new Stopwatch(cell.getRecorder());
+    }
+
+    public static TestedWorkflow create(Cell cell, HoldTimes times, WorkflowShape shape, boolean awaitsDispatch) {
+        return shape.waitKind() == WaitKind.TICK
+                ? new TestedSchedule(cell, times)
+                : new TestedWorkflow(cell, times, shape, awaitsDispatch);
+    }
+
+    /** Returns the index by which points name the cell-wide {@code step}. */
+    public int toStepIndex(int step) {
+        return step - declaration.firstStep();
+    }
+
+    /** The inverse of {@link #toStepIndex}. */
+    public int toCellStep(int stepIndex) {
+        return declaration.firstStep() + stepIndex;
     }
 
     public CellWorkflow getDeclaration() {
@@ -60,6 +85,27 @@ public final class TestedWorkflow {
         } else if (dispatch == null && awaitsDispatch && isAccepted()) {
             dispatch = new Submission(cell, FIRST_HOST, host -> cell.dispatchWorkflow(declaration, host));
         }
+    }
+
+    /** Completes with whether {@code host} accepted the signal. */
+    public CompletableFuture<Boolean> sendSignal(int host) {
+        return cell.signalWorkflow(declaration, host).thenApply(isAccepted -> {
+            if (isAccepted) {
+                isSignalAccepted = true;
+            }
+            return isAccepted;
+        });
+    }
+
+    /** Sends the signal, or repeats one that failed. After an accepted one, another would hide that the engine has lost it. */
+    public void advanceSignal() {
+        if (isSignalAccepted) {
+            return;
+        }
+        if (signal == null) {
+            signal = new Submission(cell, FIRST_HOST + 1, this::sendSignal);
+        }
+        signal.retryIfFailed();
     }
 
     public boolean isAccepted() {
@@ -100,6 +146,12 @@ public final class TestedWorkflow {
         List<Gate> dueGates = heldGates.stream().filter(isDue).toList();
         heldGates.removeAll(dueGates);
         dueGates.forEach(gate -> gate.response().sendResponse());
+    }
+
+    public void failBody(Gate gate) {
+        if (heldGates.remove(gate)) {
+            gate.response().failBody();
+        }
     }
 
     /** Returns the highest step that has entered its gate, or else the first that will. */

@@ -1,0 +1,84 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.experiment.interpreter.state.TestedSchedule;
+import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.WaitKind;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The client's part in a workflow that waits: when to send its signal, and when to delete a schedule. Not thread-safe. */
+final class WaitDriver {
+    private final @Nullable WaitKind kind;
+    private final HoldTimes times;
+    private final TestedWorkflow workflow;
+    private final InjectionSequence injections;
+    private final Stopwatch sinceFirstEffect;
+    private boolean hasEffect;
+
+    WaitDriver(
+            @Nullable WaitKind kind,
+            HoldTimes times,
+            TestedWorkflow workflow,
+            InjectionSequence injections,
+            Recorder clock) {
+        this.kind = kind;
+        this.times = times;
+        this.workflow = workflow;
+        this.injections = injections;
+        sinceFirstEffect = new Stopwatch(clock);
+    }
+
+    void observeEffect() {
+        if (!hasEffect) {
+            hasEffect = true;
+            sinceFirstEffect.restart();
+        }
+    }
+
+    /** The heartbeats of a running step are points of the workflows without a wait. */
+    boolean needsTracedHeartbeats() {
+        return kind == null;
+    }
+
+    boolean isAtWaitPoint() {
+        return hasWaited(times.getExpiryTime());
+    }
+
+    /** Returns how long the workflow may show no progress. A recovery may start a timer again. */
+    Duration getProgressTimeout() {
+        return times.getHoldTimeout().plus(times.getWaitTime(kind));
+    }
+
+    void advanceClient() {
+        if (workflow instanceof TestedSchedule schedule) {
+            advanceSchedule(schedule);
+        } else if (kind == WaitKind.SIGNAL && isSignalDue()) {
+            workflow.advanceSignal();
+        }
+    }
+
+    /** The engine first gets time to begin the wait. Status requests mean that step 0 may have been abandoned. */
+    private boolean isSignalDue() {
+        return !injections.isApplying()
+                && !injections.findNextPoint().equals(Optional.of(Point.WAIT))
+                && (hasEffect ? hasWaited(times.getReactionTime().multipliedBy(2)) : workflow.hasPolledStatus());
+    }
+
+    private void advanceSchedule(TestedSchedule schedule) {
+        boolean awaitsPoint = injections.findNextPoint().isPresent() && !hasWaited(getProgressTimeout());
+        if (awaitsPoint || !injections.streamStarted().allMatch(ActiveInjection::isHealed)) {
+            schedule.resetFinalTicks();
+        } else if (injections.streamStarted().allMatch(ActiveInjection::isFinished)) {
+            schedule.advanceDeletion();
+        }
+    }
+
+    private boolean hasWaited(Duration duration) {
+        return hasEffect && sinceFirstEffect.hasReached(duration);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.effectcert.experiment.interpreter.state;
+
+import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.workflow.TickSchedules;
+import dev.effectcert.plan.experiment.WaitKind;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A schedule under test. It has no status, and is complete once it is deleted. Not thread-safe. */
+public final class TestedSchedule extends TestedWorkflow {
+    /** The first tick can have been created before a fault, so only the second shows that the schedule has survived. */
+    private static final int FINAL_TICK_COUNT = 2;
+
+    private final Cell cell;
+
+    /** The cell-wide steps of the ticks, in the order in which they began. An engine may skip any tick. */
+    private final List<Integer> tickSteps = new ArrayList<>();
+
+    private int finalTickCount;
+    private @Nullable Submission deletion;
+
+    TestedSchedule(Cell cell, HoldTimes times) {
+        super(cell, times, createShape(TickSchedules.chooseTickCount(times.getTimings())), /* awaitsDispatch= */ false);
+        this.cell = cell;
+    }
+
+    private static WorkflowShape createShape(int tickCount) {
+        return new WorkflowShape(tickCount, false, 0, tickCount - 1, 0, WaitKind.TICK);
+    }
+
+    /** Disregards the ticks so far for {@link #advanceDeletion}. */
+    public void resetFinalTicks() {
+        finalTickCount = 0;
+    }
+
+    /** Deletes the schedule once its final ticks have had their effects, or repeats a deletion that failed. */
+    public void advanceDeletion() {
+        if (deletion != null) {
+            deletion.retryIfFailed();
+        } else if (finalTickCount >= FINAL_TICK_COUNT && isAccepted()) {
+            deletion = new Submission(cell, FIRST_HOST, host -> cell.deleteSchedule(getDeclaration(), host));
+        }
+    }
+
+    @Override
+    public int toStepIndex(int step) {
+        if (!tickSteps.contains(step)) {
+            tickSteps.add(step);
+        }
+        return tickSteps.indexOf(step);
+    }
+
+    @Override
+    public int toCellStep(int stepIndex) {
+        return tickSteps.isEmpty() ? super.toCellStep(0) : tickSteps.get(stepIndex);
+    }
+
+    @Override
+    public boolean addEffect(int step) {
+        boolean isFirst = super.addEffect(step);
+        if (isFirst) {
+            finalTickCount++;
+        }
+        return isFirst;
+    }
+
+    /** Every tick sends the same messages, so the first occurrence of each stands for all. */
+    @Override
+    public int getEffectCount() {
+        return 0;
+    }
+
+    @Override
+    public void pollStatus(IntPredicate isExcluded) {}
+
+    /** The messages of the deletion are no points, like those of a status request. */
+    @Override
+    public boolean hasPolledStatus() {
+        return deletion != null;
+    }
+
+    @Override
+    public boolean isCompleted() {
+        return deletion != null && deletion.isAccepted();
+    }
+}

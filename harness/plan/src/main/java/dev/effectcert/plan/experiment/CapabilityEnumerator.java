@@ -1,0 +1,120 @@
+package dev.effectcert.plan.experiment;
+
+import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Derives the experiments on retries, timers, signals and schedules: every fault at the points that each one adds. */
+final class CapabilityEnumerator {
+    private static final Point FIRST_GATE = Point.atStep(Kind.GATE, 0);
+    private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);
+    private static final Point SECOND_GATE = Point.atStep(Kind.GATE, 1);
+
+    /** The second step fails, so that a retry of the whole workflow would repeat the first. */
+    private static final Experiment FAILED_BODY = new Experiment(
+            WorkflowShape.TWO_STEPS,
+            Precondition.NONE,
+            List.of(new Injection(SECOND_GATE, ActionKind.FAIL_BODY, Release.AT_ONCE)));
+
+    private CapabilityEnumerator() {}
+
+    static List<Experiment> listBases(Manifest manifest) {
+        return Stream.concat(
+                        Stream.of(WaitKind.values())
+                                .map(kind -> new Experiment(
+                                        WorkflowShape.createWithWait(kind), Precondition.NONE, List.of())),
+                        Stream.of(FAILED_BODY))
+                .filter(base -> manifest.capabilities().stream().anyMatch(base::usesCapability))
+                .toList();
+    }
+
+    /** Lists the required or the optional experiments from the trace of one of {@link #listBases}. */
+    static List<Experiment> listExperiments(Manifest manifest, Trace trace, boolean isRequired) {
+        return streamSequences(new ActionCatalog(manifest), trace)
+                // The shapes of hidden traffic need not recur.
+                .filter(faults -> isRequired
+                        == (trace.workflowVisible()
+                                || !faults.getLast().point().kind().isMessage()))
+                .map(trace.base()::withInjections)
+                .distinct()
+                .toList();
+    }
+
+    private static Stream<List<Injection>> streamSequences(ActionCatalog catalog, Trace trace) {
+        WaitKind waitKind = trace.base().workflow().waitKind();
+        if (waitKind == null) {
+            return streamFaults(catalog, trace, SECOND_GATE)
+                    .map(fault -> List.of(FAILED_BODY.injections().getFirst(), fault));
+        }
+        return switch (waitKind) {
+            // It differs from the long timer only in that it fires before the lease of a lost owner ends.
+            case SHORT_TIMER ->
+                streamFaults(catalog, trace)
+                        .filter(fault ->
+                                fault.action() == ActionKind.DELAY_MESSAGE || fault.action() == ActionKind.CRASH_HOST)
+                        .map(List::of);
+            case LONG_TIMER -> streamWaitFaults(catalog, trace, SECOND_GATE).map(List::of);
+            case SIGNAL ->
+                Stream.concat(streamWaitFaults(catalog, trace, SECOND_GATE).map(List::of), streamSignals(trace));
+            case TICK ->
+                streamWaitFaults(catalog, trace, FIRST_GATE, FIRST_EFFECT)
+                        .map(CapabilityEnumerator::releaseByTime)
+                        .map(List::of);
+        };
+    }
+
+    /** Adds to the catalog's faults an outage of all hosts, and a race for the step that becomes due. */
+    private static Stream<Injection> streamWaitFaults(ActionCatalog catalog, Trace trace, Point... stepPoints) {
+        Point[] points =
+                Stream.concat(Stream.of(Point.WAIT), Stream.of(stepPoints)).toArray(Point[]::new);
+        Stream<Injection> outages = Stream.of(points)
+                .flatMap(point -> Stream.of(Release.AT_ONCE, Release.PAST_TIMEOUTS)
+                        .map(release -> new Injection(point, ActionKind.CRASH_ALL_HOSTS, release)));
+        Stream<Injection> races = Stream.of(ActionKind.RACE_POLLS, ActionKind.STAGGER_POLLS)
+                .map(action -> new Injection(Point.WAIT, action, Release.PAST_TIMEOUTS));
+        return Stream.of(streamFaults(catalog, trace, points), outages, races).flatMap(faults -> faults);
+    }
+
+    /** Each host gets the signal, so it also arrives twice. An early one must survive the hosts. */
+    private static Stream<List<Injection>> streamSignals(Trace trace) {
+        return Stream.concat(
+                listPoints(
+                                trace,
+                                FIRST_GATE,
+                                FIRST_EFFECT,
+                                Point.WAIT,
+                                SECOND_GATE,
+                                Point.atStep(Kind.EFFECT, 1),
+                                Point.COMPLETION)
+                        .stream()
+                        .map(point -> List.of(createSignal(point))),
+                Stream.of(List.of(
+                        createSignal(FIRST_GATE),
+                        new Injection(FIRST_EFFECT, ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE))));
+    }
+
+    private static Injection createSignal(Point point) {
+        return new Injection(point, ActionKind.SEND_SIGNAL, Release.AT_ONCE);
+    }
+
+    /** Only one gate follows a wait, so the next step is the successor. A dispatch concerns step 0 alone. */
+    private static Stream<Injection> streamFaults(ActionCatalog catalog, Trace trace, Point... otherPoints) {
+        return catalog.listInjections(trace.base().workflow(), listPoints(trace, otherPoints)).stream()
+                .filter(fault -> fault.release() != Release.NEXT_STEP_AT_GATE
+                        && fault.action() != ActionKind.DISPATCH_TO_RIVALS);
+    }
+
+    private static List<Point> listPoints(Trace trace, Point... otherPoints) {
+        return Stream.concat(
+                        trace.points().stream().filter(point -> point.kind().isMessage()), Stream.of(otherPoints))
+                .toList();
+    }
+
+    /** A schedule never completes, and its next tick would pass for a successor. */
+    private static Injection releaseByTime(Injection fault) {
+        return fault.release().awaitsEvent()
+                ? new Injection(fault.point(), fault.action(), Release.PAST_TIMEOUTS)
+                : fault;
+    }
+}
