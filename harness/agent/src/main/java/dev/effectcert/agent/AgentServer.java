@@ -93,6 +93,9 @@ public final class AgentServer implements AutoCloseable {
                 request -> new DroppedAgents(
                         runs.getSession(request.caller()).getPhases().dropAgents(request.agents())));
         addCommand(
+                AgentEndpoints.SKIP_REMAINING_WORK,
+                caller -> runs.getSession(caller).getPhases().skipRemainingWork());
+        addCommand(
                 AgentEndpoints.PASS_DRAIN_DEADLINE,
                 caller -> runs.getSession(caller).getPhases().passDrainDeadline());
         server.addRoute(

@@ -94,6 +94,10 @@ final class PhaseQueue {
                 failure);
     }
 
+    synchronized void skipRemainingWork() {
+        runner.skipRemainingWork();
+    }
+
     synchronized void passDrainDeadline() {
         if (phase != Phase.QUIET) {
             throw new HttpStatusException(422, "the drain deadline applies to phase QUIET, but the phase is " + phase);

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.experiment.cell.ExperimentProgress;
 import dev.effectcert.experiment.cell.Experiments;
@@ -120,6 +121,15 @@ final class PhaseRunner {
         }
     }
 
+    /** Idempotent. */
+    void skipRemainingWork() {
+        if (!progress.isWorkSkipped()) {
+            context.recordEvent(new RemainingWorkSkipped());
+            progress.skipRemainingWork();
+            experiments.skipRemainingExperiments();
+        }
+    }
+
     /** Lists the hosts of the main deployment and of the cells. */
     List<Host> listHosts() {
         return Stream.concat(deployment.getHosts().stream(), experiments.listHosts().stream())
@@ -151,6 +161,9 @@ final class PhaseRunner {
     }
 
     private void runUnlessAbandoned(Phase phase, Supplier<Optional<String>> work) {
+        if (progress.isWorkSkipped()) {
+            return;
+        }
         progress.startPhase();
         progress.findAbandonCause()
                 .or(() -> proxyBypass)

@@ -15,7 +15,7 @@ import java.util.Optional;
 /**
  * Takes assigned agents through the phases to a committed seal, from whichever phase they are in. A successor
  * continues the drain deadline, and restarts the other timers. Confined to the run's thread, except for
- * {@link #cancelRun}.
+ * {@link #cancelRun} and {@link #skipRemainingWork}.
  */
 final class PhaseDriver {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -27,6 +27,8 @@ final class PhaseDriver {
     private final ProgressReporter reporter;
     private AgentGroup agents;
     private volatile boolean isCancelled;
+    private volatile boolean isSkipRequested;
+    private boolean isSkipSent;
 
     PhaseDriver(Plan plan, CellAgents cellAgents, ProgressReporter reporter) {
         this.plan = plan;
@@ -37,6 +39,10 @@ final class PhaseDriver {
 
     void cancelRun() {
         isCancelled = true;
+    }
+
+    void skipRemainingWork() {
+        isSkipRequested = true;
     }
 
     /** Returns the seals of all streams but those of dropped agents, or throws {@link RunAbortedException}. */
@@ -77,6 +83,10 @@ final class PhaseDriver {
         while (true) {
             List<Progress> progress = pollAgents();
             reporter.reportPhase(phase, progress, null);
+            if (isSkipRequested && !isSkipSent) {
+                agents.sendToAll(agent -> agent.getClient().skipRemainingWork());
+                isSkipSent = true;
+            }
             if (progress.stream().allMatch(agent -> hasFinished(agent, phase))) {
                 return;
             }
@@ -115,8 +125,7 @@ final class PhaseDriver {
             // Read before the poll, so that a slow poll or a pause of this process does not count against the engine.
             Duration elapsed = measureSince(startNs);
             List<Progress> progress = pollAgents();
-            Duration accrued = Collections.min(
-                    progress.stream().map(Progress::quietAccrued).toList());
+            Duration accrued = Progress.computeCommonQuiet(progress);
             Duration remaining = plan.getQuietWindow().minus(accrued);
             reporter.reportPhase(Phase.QUIET, progress, remaining.isNegative() ? Duration.ZERO : remaining);
             if (elapsed.minus(accrued).compareTo(startTimeout) > 0) {

@@ -78,8 +78,8 @@ public final class RunExecution implements AutoCloseable {
                 placement.shards().stream().flatMap(List::stream).toList();
         WitnessClient witness =
                 new WitnessClient(context.vertx(), context.credentials(), new WitnessTopology(witnesses));
-        exporter = new EvidenceExporter(witness, run, scheduleJson, files);
-        reporter = new ProgressReporter(listener, exporter::acceptProgress);
+        exporter = new EvidenceExporter(witness, run, scheduleJson, outputDirectory);
+        reporter = new ProgressReporter(plan, listener, exporter::followEvidence);
         sealer = new RunSealer(
                 context, run, Sha256.digestBytes(scheduleJson), placement, files, agents, witness, reporter);
         driver = new PhaseDriver(plan, new CellAgents(agents, run::isCellAgent, sealer::fenceStreams), reporter);
@@ -88,6 +88,11 @@ public final class RunExecution implements AutoCloseable {
     /** Aborts the run unless it is sealed. Its evidence is still judged, and the verdict is never a pass. */
     public void cancelRun() {
         driver.cancelRun();
+    }
+
+    /** Makes the agents start no further work. The quiet window still follows, and the verdict is never a pass. Thread-safe. */
+    public void skipRemainingWork() {
+        driver.skipRemainingWork();
     }
 
     /**

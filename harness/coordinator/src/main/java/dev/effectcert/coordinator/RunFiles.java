@@ -1,6 +1,5 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Plan;
@@ -24,9 +23,6 @@ public interface RunFiles {
 
     /** Returns the build's directory on {@code agent}, or empty while it is being installed. Called concurrently. */
     Optional<String> installBuild(Address agent);
-
-    /** Returns the phase from which evidence is copied into the output directory as it is recorded. */
-    Phase getFirstExportPhase();
 
     /** Called before publication, because a second export of incomplete evidence may differ from the judged one. */
     void saveEvidence(Bundle evidence) throws IOException, InterruptedException;
@@ -62,12 +58,6 @@ public interface RunFiles {
         @Override
         public Optional<String> installBuild(Address agent) {
             return Optional.of(buildDirectory.toString());
-        }
-
-        /** An earlier export would take processor time from the hosts, and disk time from the witness. */
-        @Override
-        public Phase getFirstExportPhase() {
-            return Phase.QUIET;
         }
 
         @Override

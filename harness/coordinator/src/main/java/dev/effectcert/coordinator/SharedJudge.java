@@ -4,6 +4,7 @@ import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Verdict;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -23,6 +24,17 @@ final class SharedJudge {
             return judgment.get();
         } finally {
             PERMIT.release();
+        }
+    }
+
+    static void runUnlessBusy(Runnable judgment) throws InterruptedException {
+        // Unlike the form without a timeout, this one does not overtake a waiting thread.
+        if (PERMIT.tryAcquire(0, TimeUnit.SECONDS)) {
+            try {
+                judgment.run();
+            } finally {
+                PERMIT.release();
+            }
         }
     }
 

@@ -24,6 +24,7 @@ class FakeAgent implements AgentClient {
     boolean isPrepared;
     boolean isSealed;
     boolean isDrainDeadlinePassed;
+    Phase phaseOfSkip;
     String harnessFailure;
     Progress.Failure failure;
     Duration phaseElapsed = Duration.ZERO;
@@ -85,6 +86,11 @@ class FakeAgent implements AgentClient {
             pollsInPhase = 0;
         }
         return List.copyOf(droppedAgents);
+    }
+
+    @Override
+    public void skipRemainingWork() {
+        phaseOfSkip = enteredPhases.getLast();
     }
 
     @Override

@@ -106,7 +106,10 @@ class PhaseDriverTest {
         }
         second.isQuiet = wasQuietInTime;
         // The engine becomes quiet after one poll, which a restarted deadline would accept.
-        ProgressReporter reporter = new ProgressReporter(_ -> {}, (phase, _) -> second.isQuiet |= phase == Phase.QUIET);
+        ProgressReporter reporter = new ProgressReporter(plan, _ -> {}, (phase, _, _) -> {
+            second.isQuiet |= phase == Phase.QUIET;
+            return Optional.empty();
+        });
 
         assertThat(new PhaseDriver(plan, createAgents(Duration.ofMinutes(5)), reporter).driveToSeal())
                 .hasSize(2);
@@ -152,6 +155,16 @@ class PhaseDriverTest {
         };
 
         assertAborted(createDriver(), "agent 1 did not answer within 2s");
+    }
+
+    @Test
+    void shouldStillAwaitQuietAfterSkippingWork() throws Exception {
+        PhaseDriver driver = createDriver();
+        driver.skipRemainingWork();
+
+        assertThat(driver.driveToSeal()).hasSize(2);
+        assertThat(List.of(first, second))
+                .allMatch(agent -> agent.phaseOfSkip == Phase.SERVICES && agent.enteredPhases.contains(Phase.QUIET));
     }
 
     @Test
@@ -237,6 +250,9 @@ class PhaseDriverTest {
     }
 
     private PhaseDriver createDriver() {
-        return new PhaseDriver(plan, createAgents(OUTAGE_TIMEOUT), new ProgressReporter(reports::add, (_, _) -> {}));
+        return new PhaseDriver(
+                plan,
+                createAgents(OUTAGE_TIMEOUT),
+                new ProgressReporter(plan, reports::add, (_, _, _) -> Optional.empty()));
     }
 }

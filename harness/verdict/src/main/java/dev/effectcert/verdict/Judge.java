@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Judge {
     /** About 100 MB of records with ids of ordinary length. */
-    private static final int BATCH_RECORD_LIMIT = 250_000;
+    public static final int BATCH_RECORD_LIMIT = 250_000;
 
     private Judge() {}
 

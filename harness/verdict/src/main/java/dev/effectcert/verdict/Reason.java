@@ -126,6 +126,10 @@ public enum Reason {
             UNOBSERVABLE,
             "The manifest declares stepTimeout, but no step that was held far longer ran again.",
             "Remove timings.stepTimeout, or declare the value that the engine is configured with."),
+    WORK_SKIPPED(
+            UNOBSERVABLE,
+            "The run skipped its remaining work after a provisional violation.",
+            "Correct the violation, or run again without --fail-fast."),
     CLAIM_NOT_PROBED(
             UNOBSERVABLE,
             "Too few races were proven, because executors did not report entering the claim.",

@@ -195,6 +195,7 @@ class ReasonTest {
                         new DrainDeadlinePassed());
             case LIMIT_EXCEEDED -> history.addEvents(0, 0, new LimitExceeded("memoryMib", "the limit is 1"));
             case ENGINE_NOT_STARTED -> history.addEvents(0, 0, new PhaseAbandoned(Phase.SERVICES, "store exited"));
+            case WORK_SKIPPED -> history.addEvents(0, 0, new RunEvent.RemainingWorkSkipped());
             case RUN_ABANDONED -> history.addEvents(0, 0, new PhaseAbandoned(Phase.LOAD, "no progress"));
             case INVALID_REQUEST -> history.addEvents(0, 0, new InvalidRequest(A, "/v1/effects", "no logicalId", "{}"));
             case NOTHING_DELIVERED -> stallSteps(0, stepCount);

@@ -1,5 +1,6 @@
 package dev.effectcert.witness;
 
+import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The witness as gateways and coordinators use it. It is thread-safe and holds no connection between calls. */
@@ -76,10 +78,15 @@ public final class WitnessClient {
         }
     }
 
-    /** Copies what the streams of a run in progress hold so far. Blocks. */
-    public Bundle exportUnsealed(BundleWriter writer, Duration timeout) throws IOException {
+    /** Copies what the streams of a run in progress hold so far, and passes the new records to {@code listener} on several threads. Blocks. */
+    public Bundle exportUnsealed(BundleWriter writer, Consumer<EvidenceRecord> listener) throws IOException {
         try (Connections connections = new Connections(vertx.getOrCreateContext())) {
-            return writer.writeUnsealed(createSupplier(connections, writer.getRun(), timeout));
+            // No retries: a later export fetches whatever is unavailable now.
+            BundleWriter.StreamSupplier supplier = createSupplier(connections, writer.getRun(), Duration.ZERO);
+            return writer.writeUnsealed((chain, batchCount, sink) -> supplier.extendStream(chain, batchCount, batch -> {
+                sink.acceptBatch(batch);
+                batch.decodeRecords(listener);
+            }));
         }
     }
 

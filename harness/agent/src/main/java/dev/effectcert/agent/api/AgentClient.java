@@ -35,6 +35,9 @@ public interface AgentClient {
      */
     List<Integer> dropAgents(List<Integer> agents);
 
+    /** Starts no further experiment, load workflow or phase of work. Faults are still healed, and the quiet window follows. */
+    void skipRemainingWork();
+
     /** Records that quiet has not come in time, and stops the hosts in the background. Quiet then accrues without them. */
     void passDrainDeadline();
 

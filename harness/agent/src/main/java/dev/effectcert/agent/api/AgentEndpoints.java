@@ -19,6 +19,8 @@ public final class AgentEndpoints {
             new Endpoint<>("/agent/v1/poll-progress", PollRequest.class, Progress.class);
     public static final Endpoint<DropRequest, DroppedAgents> DROP_AGENTS =
             new Endpoint<>("/agent/v1/drop-agents", DropRequest.class, DroppedAgents.class);
+    public static final Endpoint<Caller, Empty> SKIP_REMAINING_WORK =
+            new Endpoint<>("/agent/v1/skip-remaining-work", Caller.class, Empty.class);
     public static final Endpoint<Caller, Empty> PASS_DRAIN_DEADLINE =
             new Endpoint<>("/agent/v1/pass-drain-deadline", Caller.class, Empty.class);
     public static final Endpoint<Caller, Boolean> PREPARE_SEAL =

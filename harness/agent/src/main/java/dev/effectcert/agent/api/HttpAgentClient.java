@@ -61,6 +61,11 @@ public final class HttpAgentClient implements AgentClient {
     }
 
     @Override
+    public void skipRemainingWork() {
+        callAgent(AgentEndpoints.SKIP_REMAINING_WORK, caller);
+    }
+
+    @Override
     public void passDrainDeadline() {
         callAgent(AgentEndpoints.PASS_DRAIN_DEADLINE, caller);
     }

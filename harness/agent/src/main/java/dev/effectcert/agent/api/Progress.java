@@ -2,6 +2,8 @@ package dev.effectcert.agent.api;
 
 import dev.effectcert.evidence.Phase;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,11 @@ public record Progress(
         Duration quietAccrued,
         Duration witnessUnavailable,
         @Nullable Failure failure) {
+
+    /** Returns how long all of {@code agents} have been quiet. */
+    public static Duration computeCommonQuiet(List<Progress> agents) {
+        return Collections.min(agents.stream().map(Progress::quietAccrued).toList());
+    }
 
     /**
      * Counts that add up over the agents of a run.

@@ -11,6 +11,7 @@ import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.api.StorageUsage;
 import dev.effectcert.lab.api.Submission;
+import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,12 @@ final class StatusText {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("Run", run.runId());
         fields.put("Status", formatState(run));
+        RunProgress progress = Objects.requireNonNullElse(run.progress(), RunProgress.STARTING);
+        Finding violation = progress.provisionalViolation();
+        fields.put(
+                "Time left",
+                progress.remaining() == null ? null : TerminalText.formatRemainingTime(progress.remaining()));
+        fields.put("Provisional violation", violation == null ? null : violation.message());
         fields.put("Team", submission.team());
         fields.put("Engine", submission.engine());
         fields.put("Build", submission.buildDigest());
@@ -144,7 +152,8 @@ final class StatusText {
             state = progress.outcome().getCode() + ", " + state + ", " + progress.stage();
         } else if (progress != null) {
             state += ", " + progress.stage() + ", "
-                    + TerminalText.formatCount(progress.counts().effects()) + " effects";
+                    + TerminalText.formatCount(progress.counts().effects()) + " effects"
+                    + (progress.provisionalViolation() == null ? "" : ", provisional violation");
         } else if (run.queuePosition() != null) {
             state += ", position " + run.queuePosition();
         }

@@ -120,6 +120,13 @@ public final class LocalRun {
         }
     }
 
+    /** A listener that skips the remaining work once {@code progress} shows a violation. */
+    public void failFast(RunProgress progress) {
+        if (currentExecution != null && progress.provisionalViolation() != null) {
+            currentExecution.skipRemainingWork();
+        }
+    }
+
     public RunResult executeRun(
             SigningKey signingKey, Function<LabFile, LabNodes> nodeFactory, Consumer<RunProgress> listener)
             throws IOException, InterruptedException {

@@ -59,6 +59,11 @@ public final class RunCommand implements Callable<Integer> {
     @Nullable
     Path signingKeyFile;
 
+    @Option(
+            names = "--fail-fast",
+            description = "Skips the remaining work after the first violation. The quiet window still follows.")
+    boolean failsFast;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Plan plan = options.createPlan();
@@ -77,7 +82,7 @@ public final class RunCommand implements Callable<Integer> {
         RunResult result;
         try (ProgressPrinter printer = ProgressPrinter.createForStandardError(
                 plan.getProfile().hosts(), plan.getProfile().steps())) {
-            result = run.executeRun(signingKey, printer);
+            result = run.executeRun(signingKey, failsFast ? printer.andThen(run::failFast) : printer);
         }
         System.out.print(RunSummary.formatSummary(result, directory));
         return result.verdict().outcome().getExitCode();

@@ -2,6 +2,7 @@ package dev.effectcert.cli.terminal;
 
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.coordinator.RunProgress;
+import dev.effectcert.verdict.Finding;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -27,6 +28,7 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
     private long lastPrintNs = startNs;
     private long lastEffectCount;
     private String lastStage = "";
+    private boolean hasPrintedViolation;
 
     public ProgressPrinter(int hostCount, int stepCount, PrintStream output, boolean isTerminal) {
         this.hostCount = hostCount;
@@ -45,6 +47,14 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
 
     @Override
     public void accept(RunProgress progress) {
+        Finding violation = progress.provisionalViolation();
+        if (violation != null && !hasPrintedViolation) {
+            hasPrintedViolation = true;
+            endTerminalLine();
+            output.println(TerminalText.escapeControls(
+                    "Provisional violation, %s: %s".formatted(violation.reason().getCode(), violation.message())));
+            lastStage = "";
+        }
         long nowNs = System.nanoTime();
         boolean isNewStage = !progress.stage().equals(lastStage);
         if (!isNewStage && nowNs - lastPrintNs < getInterval(progress).toNanos()) {
@@ -65,6 +75,7 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
         output.println(message);
         lastStage = "";
         lastEffectCount = 0;
+        hasPrintedViolation = false;
     }
 
     @Override
@@ -98,9 +109,19 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
                         counts.cells());
     }
 
+    private static String formatRemainingTime(RunProgress progress) {
+        Duration remaining = progress.remaining();
+        return remaining == null
+                ? ""
+                : "  %s%s left"
+                        .formatted(
+                                progress.quietRemaining() == null ? "about " : "",
+                                TerminalText.formatRemainingTime(remaining));
+    }
+
     private String formatLine(RunProgress progress, long nowNs) {
         Progress.Counts counts = progress.counts();
-        Duration quietRemaining = progress.quietRemaining();
+
         long effectsPerSecond = Math.round((counts.effects() - lastEffectCount) * 1e9 / (nowNs - lastPrintNs));
         return String.format(
                 Locale.ROOT,
@@ -116,6 +137,6 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
                 counts.provenRaces(),
                 counts.landedFaults(),
                 formatExperiments(counts.experiments()),
-                quietRemaining == null ? "" : "  " + Math.ceilDiv(quietRemaining.toMillis(), 1000) + " s left");
+                formatRemainingTime(progress));
     }
 }

@@ -7,6 +7,7 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.report.text.VerdictText;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Status;
@@ -72,6 +73,9 @@ public final class RunSummary {
     private static List<String> explainRequirements(Verdict verdict, Path outputDirectory) {
         List<String> paragraphs = new ArrayList<>();
         Set<Reason> explainedReasons = new HashSet<>();
+        if (verdict.outcome() == Outcome.FAIL) {
+            explainedReasons.add(Reason.WORK_SKIPPED);
+        }
         for (RequirementResult result : verdict.requirements()) {
             boolean deniesPass = result.status() != Status.MET && result.status() != Status.INAPPLICABLE;
             if (deniesPass && explainedReasons.add(result.reason())) {

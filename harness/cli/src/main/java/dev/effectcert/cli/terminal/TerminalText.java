@@ -1,5 +1,6 @@
 package dev.effectcert.cli.terminal;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +14,12 @@ public final class TerminalText {
     /** Replaces control characters other than line feeds and tabs, so that an engine's text stays text. */
     public static String escapeControls(String text) {
         return text.replaceAll("[\\p{Cc}\\p{Cf}&&[^\\n\\t]]", "?");
+    }
+
+    /** Rounds up to seconds, or beyond 10 minutes to minutes. */
+    public static String formatRemainingTime(Duration time) {
+        long seconds = Math.ceilDiv(time.toMillis(), 1000);
+        return seconds <= 600 ? seconds + " s" : formatCount(Math.ceilDiv(seconds, 60)) + " min";
     }
 
     public static String formatCount(long count) {

@@ -36,6 +36,9 @@ import java.util.stream.Collectors;
 public final class BundleWriter {
     private static final int MAX_PARALLEL_STREAMS = 32;
     private static final int WRITE_BUFFER_BYTES = 1 << 18;
+    private static final long ALL_BATCHES = Long.MAX_VALUE;
+    // Frequent fsyncs would delay those of a witness on the same disk, and a single late one would delay the verdict.
+    private static final int BYTES_PER_SYNC = 8 << 20;
 
     /** Supplies the content of streams. It is called concurrently for different streams. */
     @FunctionalInterface
@@ -85,7 +88,7 @@ public final class BundleWriter {
     /** Writes what the streams hold so far, and no index. The result reports every stream as having no seal. */
     public Bundle writeUnsealed(StreamSupplier supplier) throws IOException {
         return new Bundle(
-                directory, createIndex(List.of(), writeStreams(supplier, _ -> Long.MAX_VALUE)), run, scheduleJson);
+                directory, createIndex(List.of(), writeStreams(supplier, _ -> ALL_BATCHES)), run, scheduleJson);
     }
 
     /** Completes the bundle. A stream without an entry in {@code seals} is stored empty, as defective. */
@@ -101,8 +104,7 @@ public final class BundleWriter {
 
     /** Writes a bundle without a witness, and seals each stream where {@code supplier} ends it. */
     public Bundle writeGenerated(StreamSupplier supplier) throws IOException {
-        List<StreamSeal> seals = writeStreams(supplier, _ -> Long.MAX_VALUE);
-        return writeIndex(createIndex(seals, seals));
+        return writeSealed(writeStreams(supplier, _ -> ALL_BATCHES), supplier);
     }
 
     private BundleIndex createIndex(List<StreamSeal> seals, List<StreamSeal> exported) {
@@ -152,6 +154,7 @@ public final class BundleWriter {
             chain = new HashChain(run.runId(), stream);
         }
         boolean append = chain.getBatchCount() > 0;
+        long startOffset = chain.getEndOffset();
         try (FileOutputStream file = new FileOutputStream(
                 directory.resolve(BundleIndex.getFileName(stream)).toFile(), append)) {
             OutputStream output = new BufferedOutputStream(file, WRITE_BUFFER_BYTES);
@@ -159,7 +162,9 @@ public final class BundleWriter {
                 supplier.extendStream(chain, batchCount, batch -> output.write(batch.getBytes()));
             }
             output.flush();
-            file.getFD().sync();
+            if (batchCount != ALL_BATCHES || chain.getEndOffset() / BYTES_PER_SYNC > startOffset / BYTES_PER_SYNC) {
+                file.getFD().sync();
+            }
         }
         writtenChains.put(stream, chain);
         return chain.toSeal();

@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.plan.Plan;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -65,9 +66,14 @@ public final class CellEvidence implements EvidenceSource {
     public static List<CellEvidence> readCells(EvidenceSource source) {
         SortedMap<RecordId, EvidenceRecord> recordsById = new ConcurrentSkipListMap<>();
         source.scanRecords(FILTER, record -> recordsById.put(record.id(), record));
+        return groupCells(source, recordsById.values());
+    }
+
+    /** Returns the cells among {@code sortedRecords}, which are distinct records of {@code source} in the order of their ids. */
+    public static List<CellEvidence> groupCells(EvidenceSource source, Collection<EvidenceRecord> sortedRecords) {
         SortedMap<Integer, List<EvidenceRecord>> recordsByCell = new TreeMap<>();
         Map<Integer, List<EvidenceRecord>> recordsByAgent = new HashMap<>();
-        for (EvidenceRecord record : recordsById.values()) {
+        for (EvidenceRecord record : sortedRecords) {
             if (record.event() instanceof InCell(int cell, Event event)) {
                 recordsByCell
                         .computeIfAbsent(cell, _ -> new ArrayList<>())

@@ -10,6 +10,9 @@ public sealed interface RunEvent extends Event {
     /** The agent left out the rest of {@code phase}, because the engine had stopped making progress or bypassed the proxy. */
     record PhaseAbandoned(Phase phase, String cause) implements RunEvent {}
 
+    /** The agent starts no further work, because the evidence so far shows a violation. The run cannot pass. */
+    record RemainingWorkSkipped() implements RunEvent {}
+
     /** Recorded for each scenario that ran, spares included. */
     record ScenarioEnded(int scenario, ScenarioResult result) implements RunEvent {}
 

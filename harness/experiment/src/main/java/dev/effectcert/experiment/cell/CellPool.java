@@ -49,6 +49,7 @@ final class CellPool<C extends CellPool.Member> {
     private int retiredCount;
     private int lossCount;
     private int reuseCount;
+    private volatile boolean areJobsSkipped;
 
     CellPool(CellCapacity capacity, Supplier<C> cellFactory, TaskScope tasks) {
         this.capacity = capacity;
@@ -75,8 +76,12 @@ final class CellPool<C extends CellPool.Member> {
         }
     }
 
+    void skipRemainingJobs() {
+        areJobsSkipped = true;
+    }
+
     private boolean hasWork() {
-        return countBusyCells() > 0 || !(jobs.isEmpty() || isLosingMostCells());
+        return countBusyCells() > 0 || !(jobs.isEmpty() || areJobsSkipped || isLosingMostCells());
     }
 
     /** Each loss costs a recovery deadline and a start, so such an engine would occupy the lab for hours. */
@@ -90,7 +95,7 @@ final class CellPool<C extends CellPool.Member> {
 
     private void assignJobs(int busyLimit) {
         idleCells.removeIf(Member::isStopped);
-        while (!jobs.isEmpty() && countBusyCells() < busyLimit && !isLosingMostCells()) {
+        while (!jobs.isEmpty() && !areJobsSkipped && countBusyCells() < busyLimit && !isLosingMostCells()) {
             if (!idleCells.isEmpty()) {
                 startJob(jobs.remove(), idleCells.remove());
             } else if (countBusyCells() == 0

@@ -71,6 +71,10 @@ public final class Experiments implements AutoCloseable {
         }
     }
 
+    public void skipRemainingExperiments() {
+        pool.skipRemainingJobs();
+    }
+
     /** Takes over a part of the experiments of {@code agent}, which the next {@link #finishExperiments} runs. Idempotent. */
     public void dropAgent(int agent) {
         // The judge takes a plan that follows this record for one that covers the larger share.

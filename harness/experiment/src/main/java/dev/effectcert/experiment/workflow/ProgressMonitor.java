@@ -17,6 +17,7 @@ public final class ProgressMonitor {
     private long lastStepCount;
     private int completedCount;
     private int consecutiveTimeoutCount;
+    private volatile boolean isWorkSkipped;
 
     /** {@code deliveredStepCount} counts distinct steps, so that endless resends are no progress. */
     public ProgressMonitor(
@@ -41,6 +42,15 @@ public final class ProgressMonitor {
         return consecutiveTimeoutCount < MAX_CONSECUTIVE_TIMEOUTS
                 ? Optional.empty()
                 : Optional.of(consecutiveTimeoutCount + " consecutive workflows timed out");
+    }
+
+    public void skipRemainingWork() {
+        isWorkSkipped = true;
+    }
+
+    /** Returns whether no further work should be started, however well the engine progresses. */
+    public boolean isWorkSkipped() {
+        return isWorkSkipped;
     }
 
     public synchronized int getCompletedCount() {

@@ -72,7 +72,7 @@ public final class LoadRunner {
                 Waits.sleepFor(Duration.ofNanos(dueNs - System.nanoTime()));
                 pacer.acquireSlot();
                 Optional<String> abandonCause = components.progress().findAbandonCause();
-                if (abandonCause.isPresent()) {
+                if (abandonCause.isPresent() || components.progress().isWorkSkipped()) {
                     pacer.releaseSlot();
                     return abandonCause;
                 }

@@ -4,7 +4,6 @@ import dev.effectcert.agent.api.AgentEndpoints;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunResult;
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.agent.RunDirectories;
@@ -84,11 +83,6 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
                 lab.coordinator().outageTimeout());
         return Optional.ofNullable(client.callEndpoint(agent, RunDirectories.INSTALL_BUILD, request, CALL_TIMEOUT)
                 .buildDirectory());
-    }
-
-    @Override
-    public Phase getFirstExportPhase() {
-        return Phase.LOAD;
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.FindingListener;
@@ -70,6 +71,7 @@ public final class ResultTable {
     private final FindingListener listener;
     private final Reason inapplicableReason;
     private final Optional<Finding> abandonment;
+    private final Optional<Finding> skippedWork;
     /** The agent killed the engine, which voids the findings that rest on absence, as lost evidence does. */
     private final Optional<Finding> exceededLimit;
 
@@ -85,6 +87,10 @@ public final class ResultTable {
         abandonment = history.log().listEvents(PhaseAbandoned.class).stream()
                 .min(Comparator.comparing(record -> record.event().phase()))
                 .map(ResultTable::describeAbandonment);
+        skippedWork = history.log().listEvents(RemainingWorkSkipped.class).stream()
+                .findFirst()
+                .map(record -> Finding.createForRun(
+                        Reason.WORK_SKIPPED, "The requirement was tested only in part.", record.id()));
         for (Requirement requirement : Requirement.values()) {
             if (isApplicable(requirement, history.run())) {
                 rows.put(requirement, new FindingCollector());
@@ -206,6 +212,9 @@ public final class ResultTable {
                 .filter(finding ->
                         finding.reason() == Reason.ENGINE_NOT_STARTED || requirement == Requirement.NO_LOST_EFFECT)
                 .ifPresent(finding -> addOnce(requirement, finding));
+        skippedWork
+                .filter(_ -> requirement != Requirement.EVIDENCE_COMPLETE)
+                .ifPresent(finding -> addOnce(requirement, finding));
         if (!finishedRows.contains(requirement)) {
             addOnce(requirement, Finding.createForRun(Reason.NOT_JUDGED, "The requirement has no checker."));
         }
@@ -233,7 +242,7 @@ public final class ResultTable {
     }
 
     private void addFinding(Requirement requirement, Finding finding) {
-        Optional<Finding> omissionCause = exceededLimit.or(() -> abandonment);
+        Optional<Finding> omissionCause = exceededLimit.or(() -> abandonment).or(() -> skippedWork);
         boolean isAbsenceVoid = lacksEvidence(requirement)
                 || (exceededLimit.isPresent() && requirement != Requirement.EVIDENCE_COMPLETE);
         if (omissionCause.isPresent() && OMISSIONS.contains(finding.reason())) {

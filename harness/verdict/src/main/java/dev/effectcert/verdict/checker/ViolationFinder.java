@@ -1,0 +1,43 @@
+package dev.effectcert.verdict.checker;
+
+import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Judge;
+import dev.effectcert.verdict.Status;
+import dev.effectcert.verdict.classifier.RepeatClassifier;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Finds the violations that one deployment can show before its quiet window: those of repeats and of ids. */
+public final class ViolationFinder {
+    private static final int MAX_STEP_COUNT = 10_000;
+
+    private ViolationFinder() {}
+
+    /** Examines the first steps that have more than one attempt or an id that another step may have. */
+    public static List<Finding> listViolations(EvidenceSource source, RunHistory history) {
+        int[] steps = history
+                .steps()
+                .selectNontrivialSteps()
+                .get(0, history.plan().getStepCount())
+                .stream()
+                .limit(MAX_STEP_COUNT)
+                .toArray();
+        RepeatClassifier repeats = new RepeatClassifier(history);
+        StableIdentityChecker identities = new StableIdentityChecker(new EffectCounter(history));
+        List<Finding> findings = new ArrayList<>();
+        new StepReader(source, history, IntStream.of(steps), Judge.BATCH_RECORD_LIMIT)
+                .readSteps(steps.length, Function.identity(), step -> {
+                    Optional<Finding> repeat = repeats.classifyStep(step);
+                    repeat.ifPresent(findings::add);
+                    identities.checkStep(step, repeat, findings::add);
+                });
+        findings.removeIf(finding -> finding.reason().getStatus() != Status.UNMET);
+        return findings;
+    }
+}

@@ -1,0 +1,88 @@
+package dev.effectcert.verdict.provisional;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.verdict.Finding;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Follows the records of a running run, and finds a violation long before the seal. The result is for display and for
+ * ending a run early: the verdict never depends on it. Thread-safe.
+ */
+public final class ProvisionalJudge {
+    private final DeploymentWatcher mainDeployment = new DeploymentWatcher();
+    private final Map<Integer, WatchedCell> cells = new HashMap<>();
+    private final Map<Integer, WatchedAgent> agents = new HashMap<>();
+
+    private record WatchedCell(int agent, DeploymentWatcher watcher, List<EvidenceRecord> envelopes) {}
+
+    /** {@code records} are those that concern every cell of the agent. */
+    private record WatchedAgent(BitSet sequences, List<EvidenceRecord> records) {}
+
+    /** Takes records in any order, and ignores one that it has seen. */
+    public synchronized void addRecord(EvidenceRecord record) {
+        WatchedAgent agent = getAgent(record.id().agent());
+        int sequence = Math.toIntExact(record.id().sequence());
+        if (agent.sequences().get(sequence)) {
+            return;
+        }
+        agent.sequences().set(sequence);
+        if (record.event() instanceof Attempt attempt) {
+            mainDeployment.addAttempt(attempt);
+        } else if (record.event() instanceof InCell(int number, Event event)) {
+            WatchedCell cell = cells.computeIfAbsent(
+                    number, _ -> new WatchedCell(record.id().agent(), new DeploymentWatcher(), new ArrayList<>()));
+            cell.envelopes().add(record);
+            if (event instanceof Attempt attempt) {
+                cell.watcher().addAttempt(attempt);
+            }
+        } else if (CellEvidence.concernsEveryCell(record.event())) {
+            agent.records().add(record);
+        }
+    }
+
+    /** {@code evidence} holds the records that were added. */
+    public synchronized Optional<Finding> findViolation(EvidenceSource evidence) {
+        return cells.values().stream()
+                .filter(cell -> cell.watcher().isJudgmentDue())
+                .flatMap(cell -> findViolation(evidence, cell).stream())
+                .findFirst()
+                .or(() -> mainDeployment.isJudgmentDue()
+                        ? mainDeployment.findViolation(evidence, this::hasPredecessors)
+                        : Optional.empty());
+    }
+
+    private Optional<Finding> findViolation(EvidenceSource evidence, WatchedCell cell) {
+        List<EvidenceRecord> records = Stream.concat(
+                        cell.envelopes().stream(), getAgent(cell.agent()).records().stream())
+                .sorted(Comparator.comparing(EvidenceRecord::id))
+                .toList();
+        return CellEvidence.groupCells(evidence, records).stream()
+                // The view ends early if a declaration has not arrived yet.
+                .filter(view -> view.getRecords().size() == records.size())
+                .findFirst()
+                .flatMap(view -> cell.watcher()
+                        .findViolation(view, this::hasPredecessors)
+                        .map(finding -> finding.withCell(view.getCell(), null)));
+    }
+
+    private boolean hasPredecessors(RecordId record) {
+        return getAgent(record.agent()).sequences().nextClearBit(0) > record.sequence();
+    }
+
+    private WatchedAgent getAgent(int agent) {
+        return agents.computeIfAbsent(agent, _ -> new WatchedAgent(new BitSet(), new ArrayList<>()));
+    }
+}
