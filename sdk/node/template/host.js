@@ -16,6 +16,11 @@ const ACK_TIMEOUT_MS = 1000;
 const gateway = new GatewayClient(ACK_TIMEOUT_MS);
 const store = new Store(getServicePort("store"), LEASE_MS);
 const claimStore = new Store(getClaimPort("store"), LEASE_MS);
+let runningCount = 0;
+let isDraining = false;
+process.on("SIGTERM", () => {
+  isDraining = true;
+});
 
 /**
  * Runs the remaining steps. After an error the lease expires, and a successor resumes.
@@ -23,6 +28,7 @@ const claimStore = new Store(getClaimPort("store"), LEASE_MS);
  */
 async function runSteps({ workflow: { workflowId, steps }, stepIndex, owner }) {
   const renewal = setInterval(() => store.renewLease(workflowId, owner).catch(console.error), RENEWAL_INTERVAL_MS);
+  runningCount++;
   try {
     for (const [index, step] of [...steps.entries()].slice(stepIndex)) {
       await gateway.runStep(step, `${workflowId}/${index}`);
@@ -32,6 +38,7 @@ async function runSteps({ workflow: { workflowId, steps }, stepIndex, owner }) {
     }
   } finally {
     clearInterval(renewal);
+    runningCount--;
   }
 }
 
@@ -47,11 +54,12 @@ serveHost({
   },
 });
 
-while (true) {
-  const claim = await store.claimWorkflow(randomUUID()).catch(console.error);
+while (!isDraining || runningCount > 0) {
+  const claim = isDraining ? null : await store.claimWorkflow(randomUUID()).catch(console.error);
   if (claim) {
     runSteps(claim).catch(console.error);
   } else {
     await sleep(POLL_INTERVAL_MS);
   }
 }
+process.exit();

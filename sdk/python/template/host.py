@@ -1,6 +1,7 @@
 """A host with a small lease-based queue. Replace the calls to the store with calls to your engine."""
 
 import logging
+import signal
 import time
 from threading import Event, Thread
 from uuid import uuid4
@@ -17,6 +18,8 @@ ACK_TIMEOUT_SECONDS = 1.0
 gateway = GatewayClient(ACK_TIMEOUT_SECONDS)
 store = Store(get_service_port("store"), LEASE_MS)
 claim_store = Store(get_claim_port("store"), LEASE_MS)
+running_owners: set[str] = set()
+is_draining = Event()
 
 
 class Host:
@@ -40,6 +43,7 @@ def run_steps(owner: str, workflow: Workflow, first_index: int) -> None:
     workflow_id, steps = workflow["workflowId"], workflow["steps"]
     has_ended = Event()
     Thread(target=maintain_lease, args=(workflow_id, owner, has_ended), daemon=True).start()
+    running_owners.add(owner)
     try:
         for index in range(first_index, len(steps)):
             gateway.run_step(steps[index], f"{workflow_id}/{index}")
@@ -47,6 +51,7 @@ def run_steps(owner: str, workflow: Workflow, first_index: int) -> None:
                 return
     finally:
         has_ended.set()
+        running_owners.remove(owner)
 
 
 def maintain_lease(workflow_id: str, owner: str, has_ended: Event) -> None:
@@ -58,14 +63,16 @@ def maintain_lease(workflow_id: str, owner: str, has_ended: Event) -> None:
 
 
 def poll_workflows() -> None:
-    while True:
+    """Return once SIGTERM has arrived and the running workflows have ended."""
+    while not is_draining.is_set() or running_owners:
         try:
-            while claim := store.claim_workflow(owner := uuid4().hex):
+            while not is_draining.is_set() and (claim := store.claim_workflow(owner := uuid4().hex)):
                 Thread(target=run_steps, args=(owner, *claim), daemon=True).start()
         except Exception as error:
             logging.warning("cannot poll for workflows: %r", error)
         time.sleep(POLL_INTERVAL_SECONDS)
 
 
-Thread(target=poll_workflows, daemon=True).start()
-serve_host(Host())
+signal.signal(signal.SIGTERM, lambda *_: is_draining.set())
+Thread(target=serve_host, args=(Host(),), daemon=True).start()
+poll_workflows()

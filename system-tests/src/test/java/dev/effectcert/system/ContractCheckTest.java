@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -21,8 +22,13 @@ class ContractCheckTest {
     @Test
     void shouldAcceptTheReferenceEngine() throws Exception {
         assertThat(runCommand(directory, "check reference", 0).readStdout())
-                .contains("ok       parallel-branches", "ok       execution-id", "ok       service-restart")
-                .doesNotContain("FAILED", "skipped");
+                .contains(
+                        "ok       parallel-branches",
+                        "ok       execution-id",
+                        "ok       service-restart",
+                        "ok       graceful-stop",
+                        "  takeoverTimeout: 1.5s")
+                .doesNotContain("FAILED", "WARNING", "skipped");
     }
 
     @Tag("adapters")
@@ -32,7 +38,7 @@ class ContractCheckTest {
         Files.createSymbolicLink(directory.resolve("engines"), CommandProcess.LAUNCHER.resolveSibling("engines"));
         // Temporal's server is installed outside /usr.
         String options = adapter.equals("temporal") ? " --no-sandbox" : "";
-        runCommand(directory, "check engines/" + adapter + "/engine.yaml" + options, 0);
+        runCommand(directory, "check --no-timings engines/" + adapter + "/engine.yaml" + options, 0);
     }
 
     @ParameterizedTest
@@ -54,6 +60,45 @@ class ContractCheckTest {
     }
 
     @Test
+    void shouldCorrectWrongTimingsAndNoticeAHostThatDoesNotDrain() throws Exception {
+        copyPythonExample();
+        Files.writeString(directory.resolve("engine.yaml"), """
+                name: wrong-timings
+                guarantee: exactly-once
+                ownership: connection
+                timings: {takeoverTimeout: 50s, recoveryDeadline: 60s, ackTimeout: 30s, redeliveryHorizon: 3s}
+                host: {command: [python3, engine.py, host]}
+                services: [{name: store, command: [python3, engine.py, store], claimLink: true}]
+                """);
+
+        assertThat(runFailingCheck("engine.yaml"))
+                .contains(
+                        "but ackTimeout is 30s",
+                        "but takeoverTimeout is 50s",
+                        "\n  ownership: lease",
+                        "WARNING  graceful-stop");
+    }
+
+    @Tag("adapters")
+    @Test
+    void shouldNameTheFailingStatementOfASchemaAfterAFunctionWithAnEmptyLine() throws Exception {
+        Files.writeString(directory.resolve("schema.sql"), """
+                CREATE FUNCTION get_one() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM 1;
+
+                RETURN 1; END $$;
+                SELECT get_one() FROM missing_table;
+                """);
+        writeManifest("true");
+        Files.writeString(
+                directory.resolve("engine.yaml"),
+                "services: [{name: store, builtIn: postgresql, arguments: [schema.sql]}]",
+                StandardOpenOption.APPEND);
+
+        assertThat(runFailingCheck("engine.yaml", "--no-sandbox"))
+                .contains("schema.sql:4: ERROR:  relation \"missing_table\" does not exist");
+    }
+
+    @Test
     void shouldQuoteTheOutputOfAHostThatDoesNotStart() throws Exception {
         writeManifest("echo answer $((6 * 7)); exit 9");
 
@@ -63,9 +108,7 @@ class ContractCheckTest {
 
     @Test
     void shouldNameAHostThatBypassesTheProxy() throws Exception {
-        Files.copy(
-                CommandProcess.LAUNCHER.resolveSibling("engines/python-example/engine.py"),
-                directory.resolve("engine.py"));
+        copyPythonExample();
         Files.writeString(directory.resolve("engine.yaml"), """
                 name: bypass
                 guarantee: exactly-once
@@ -91,6 +134,12 @@ class ContractCheckTest {
         writeManifest("cd $EFFECTCERT_DATA_DIRECTORY; echo searchable: $(find . .. ../.. -maxdepth 0 -perm -o+x)");
 
         assertThat(runFailingCheck("engine.yaml", "--no-sandbox")).contains("searchable: . .. ../..");
+    }
+
+    private void copyPythonExample() throws Exception {
+        Files.copy(
+                CommandProcess.LAUNCHER.resolveSibling("engines/python-example/engine.py"),
+                directory.resolve("engine.py"));
     }
 
     private void writeManifest(String hostScript) throws Exception {

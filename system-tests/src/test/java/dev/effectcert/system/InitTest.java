@@ -28,8 +28,10 @@ class InitTest {
             installer.assertExitCode(0);
         }
 
-        assertThat(runCommand(directory, "check engine", 0).readStdout())
-                .doesNotContain("skipped", "submit would refuse");
+        // The host, and so its timings and its drain, is the same for both stores.
+        String command = store.equals("redis") ? "check engine" : "check engine --no-timings";
+        assertThat(runCommand(directory, command, 0).readStdout())
+                .doesNotContain("skipped", "WARNING", "submit would refuse");
     }
 
     @Test

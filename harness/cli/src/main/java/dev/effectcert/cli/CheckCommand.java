@@ -28,10 +28,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "check",
-        description = "Tries each part of the engine contract on two hosts, and says what to fix.",
+        description =
+                "Tries each part of the engine contract on two hosts, measures its timings, and says what to fix.",
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {
-            "0:every part is ok",
+            "0:no part failed",
             "1:a part failed",
             "3:an internal error",
             "64:usage error or invalid manifest"
@@ -56,6 +57,11 @@ final class CheckCommand implements Callable<Integer> {
     @Option(names = "--no-sandbox", description = "Runs the engine unconfined and in its own directory, as run does.")
     boolean isUnconfined;
 
+    @Option(
+            names = "--no-timings",
+            description = "Leaves out the measurement of the timings, which takes several leases.")
+    boolean skipsTimings;
+
     @Override
     public Integer call() throws IOException {
         Path manifestFile = EngineLocator.locateManifest(engine);
@@ -66,13 +72,18 @@ final class CheckCommand implements Callable<Integer> {
         try {
             Isolation isolation = selectIsolation(root);
             boolean hasSandbox = !isolation.equals(Isolation.DISABLED);
-            hasFailed = !ContractCheck.checkEngine(
+            ContractCheck.Result result = ContractCheck.checkEngine(
                     hasSandbox ? copyBuild(manifestFile, manifest, root) : manifestFile,
                     directory,
                     isolation,
+                    !skipsTimings,
                     CheckCommand::printResult);
+            hasFailed = result.hasFailed();
+            result.declaration()
+                    .ifPresent(
+                            text -> System.out.print("\nThese values agree with the measurements:\n" + text.indent(2)));
             printUploadRefusal(manifestFile);
-            if (hasFailed && hasSandbox) {
+            if (hasFailed && hasSandbox && result.declaration().isEmpty()) {
                 System.out.print(SANDBOX_NOTE);
             }
         } finally {
@@ -83,7 +94,7 @@ final class CheckCommand implements Callable<Integer> {
         System.out.println(
                 hasFailed
                         ? "\nThe engine breaks the contract. Its output, logs and data are in " + root
-                        : "\nEvery part is ok. Next: "
+                        : "\nNo part failed. Next: "
                                 + RunCommands.formatCommand("run", "--profile", "quick", "--engine", engine));
         return hasFailed ? ExitCodes.FAIL : ExitCodes.PASS;
     }
@@ -130,10 +141,10 @@ final class CheckCommand implements Callable<Integer> {
         String message = TerminalText.escapeControls(result.message());
         System.out.println(
                 switch (result.state()) {
-                    case OK -> "ok       " + result.part();
+                    case OK -> "ok       " + result.part() + (message.isEmpty() ? "" : " (" + message + ")");
                     case SKIPPED -> "skipped  " + result.part() + " (" + message + ")";
-                    case FAILED ->
-                        "FAILED   " + result.part() + "\n"
+                    case FAILED, WARNING ->
+                        "%-9s".formatted(result.state()) + result.part() + "\n"
                                 + message.indent(STATE_WIDTH).stripTrailing();
                 });
     }

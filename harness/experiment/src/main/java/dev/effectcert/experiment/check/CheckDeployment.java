@@ -4,6 +4,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.experiment.race.RaceDriver;
 import dev.effectcert.experiment.race.Races;
 import dev.effectcert.experiment.run.Deployment;
+import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.run.RunShare;
 import dev.effectcert.gateway.Gateway;
@@ -69,6 +70,10 @@ final class CheckDeployment implements AutoCloseable {
 
     Races createRaces(RaceDriver driver) {
         return new Races(context.plan(), proxy, context.gateway().getRecorder(), driver);
+    }
+
+    Host getHost(int index) {
+        return deployment.getHost(index);
     }
 
     HostClient getClient(int host) {

@@ -126,13 +126,22 @@ final class CheckDriver {
 
     /** On timeout, the violation's message consists of {@code problem}, the timeout and {@code advice}. */
     void waitUntil(BooleanSupplier condition, String problem, String advice) {
-        Deadline deadline = Deadline.fromTimeout(timeout);
+        requireCondition(
+                pollUntil(condition, timeout),
+                "%s within %s. %s".formatted(problem, Durations.format(timeout), advice));
+    }
+
+    /** Returns whether {@code condition} became true within {@code pollTimeout}. */
+    boolean pollUntil(BooleanSupplier condition, Duration pollTimeout) {
+        Deadline deadline = Deadline.fromTimeout(pollTimeout);
         while (!condition.getAsBoolean()) {
             requireNoRefusal();
-            requireCondition(
-                    !deadline.hasPassed(), "%s within %s. %s".formatted(problem, Durations.format(timeout), advice));
+            if (deadline.hasPassed()) {
+                return false;
+            }
             Waits.sleepFor(POLL_INTERVAL);
         }
+        return true;
     }
 
     /** Reports the first request that the gateway has refused since the previous call. */

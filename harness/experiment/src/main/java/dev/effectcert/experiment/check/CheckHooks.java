@@ -11,7 +11,6 @@ import dev.effectcert.protocol.ClaimResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckHooks implements GatewayHooks {
     private final Map<Integer, CompletableFuture<Boolean>> gateOpenings = new ConcurrentHashMap<>();
     private final Map<Integer, List<GateEntered>> gateEntries = new ConcurrentHashMap<>();
-    private final Set<Integer> stepsWithoutAck = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, CompletableFuture<PendingResponse>> awaitedAcks = new ConcurrentHashMap<>();
     private volatile @Nullable Races races;
 
     /** The races need the gateway, which needs its hooks. They are bound before any credential is issued. */
@@ -30,7 +29,12 @@ final class CheckHooks implements GatewayHooks {
     }
 
     void withholdNextAck(int step) {
-        stepsWithoutAck.add(step);
+        var _ = holdNextAck(step).thenAccept(PendingResponse::closeConnection);
+    }
+
+    /** Completes with the response to the next attempt of {@code step}, which the caller must end. */
+    CompletableFuture<PendingResponse> holdNextAck(int step) {
+        return awaitedAcks.computeIfAbsent(step, _ -> new CompletableFuture<>());
     }
 
     List<GateEntered> listGateEntries(int step) {
@@ -43,8 +47,9 @@ final class CheckHooks implements GatewayHooks {
 
     @Override
     public void onAttemptStored(Attempt attempt, PendingResponse ack) {
-        if (stepsWithoutAck.remove(attempt.step())) {
-            ack.closeConnection();
+        CompletableFuture<PendingResponse> awaitedAck = awaitedAcks.remove(attempt.step());
+        if (awaitedAck != null) {
+            awaitedAck.complete(ack);
         } else {
             ack.sendResponse();
         }

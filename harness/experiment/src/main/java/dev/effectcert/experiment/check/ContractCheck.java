@@ -14,7 +14,9 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Tries each part of the engine contract once, on two hosts. It certifies nothing. The calling thread owns it. */
 public final class ContractCheck {
@@ -34,13 +36,20 @@ public final class ContractCheck {
         driver = new CheckDriver(deployment, log);
     }
 
+    /** {@code declaration} has the manifest's {@code ownership} and {@code timings} as they should be, if they were measured */
+    public record Result(boolean hasFailed, Optional<String> declaration) {}
+
     /**
-     * Passes the result of each part to {@code listener}, and returns whether none failed.
+     * Passes the result of each part to {@code listener}.
      *
      * @throws dev.effectcert.protocol.InvalidInputException if {@code manifestFile} is missing or invalid
      */
-    public static boolean checkEngine(
-            Path manifestFile, RunDirectory directory, Isolation isolation, Consumer<PartResult> listener) {
+    public static Result checkEngine(
+            Path manifestFile,
+            RunDirectory directory,
+            Isolation isolation,
+            boolean measuresTimings,
+            Consumer<PartResult> listener) {
         Manifest manifest = Manifests.load(manifestFile);
         Path buildDirectory =
                 Objects.requireNonNull(manifestFile.toAbsolutePath().getParent());
@@ -51,11 +60,16 @@ public final class ContractCheck {
                 CheckDeployment deployment =
                         new CheckDeployment(manifest, buildDirectory, directory, sandbox, hooks, log)) {
             listener.accept(new PartResult("manifest", State.OK, ""));
-            return new ContractCheck(log, hooks, deployment, listener).runParts();
+            ContractCheck check = new ContractCheck(log, hooks, deployment, listener);
+            check.runParts();
+            // The measurements take several leases, and presuppose the rest of the contract.
+            Optional<String> declaration =
+                    measuresTimings && !check.hasFailed ? Optional.of(check.measureTimings()) : Optional.empty();
+            return new Result(check.hasFailed, declaration);
         }
     }
 
-    private boolean runParts() {
+    private void runParts() {
         Plan plan = deployment.getContext().plan();
         WorkflowChecks workflows = new WorkflowChecks(deployment, driver);
         StepChecks steps = new StepChecks(plan, driver, hooks);
@@ -84,7 +98,24 @@ public final class ContractCheck {
         runPart("host-restart", "status", () -> workflows.checkRestart(deployment::restartHosts));
         runPart("execution-id", "gate", () -> steps.checkExecutionId(deployment::restartHosts));
         runPart("service-restart", "host-restart", () -> workflows.checkRestart(deployment::restartServices));
-        return !hasFailed;
+    }
+
+    private String measureTimings() {
+        TimingChecks timings = new TimingChecks(deployment, driver, log, hooks);
+        runMeasurement("ack-timeout", timings::checkAckTimeout);
+        runMeasurement("takeover", timings::checkTakeover);
+        runMeasurement("ownership", timings::checkOwnership);
+        runMeasurement("graceful-stop", timings::checkGracefulStop);
+        return timings.formatDeclaration();
+    }
+
+    private void runMeasurement(String part, Function<String, PartResult> measurement) {
+        AtomicReference<PartResult> measured = new AtomicReference<>();
+        PartResult result = findViolation(() -> measured.set(measurement.apply(part)))
+                .map(message -> new PartResult(part, State.FAILED, message))
+                .orElseGet(measured::get);
+        hasFailed |= result.state() == State.FAILED;
+        listener.accept(result);
     }
 
     private void runPart(String part, String prerequisite, Runnable check) {

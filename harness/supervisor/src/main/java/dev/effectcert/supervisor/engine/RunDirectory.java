@@ -30,8 +30,6 @@ public final class RunDirectory implements AutoCloseable {
     private static final int MAX_LOG_FILES = 10_000;
     private static final long MAX_DOWNLOAD_BYTES_PER_FILE = 1 << 30;
     private static final int CHUNK_BYTES = 1 << 20;
-    private static final int TAIL_BYTES = 4096;
-    private static final int TAIL_LINES = 20;
 
     private final Path root;
     /** The output of each process, which the agent writes. It is outside the sandbox, so it never holds a link. */
@@ -139,9 +137,8 @@ public final class RunDirectory implements AutoCloseable {
     String readOutputTail(String processName) {
         Path file = getOutputFile(processName);
         byte[] tail =
-                readLog(file.getFileName().toString(), Math.max(0, file.toFile().length() - TAIL_BYTES));
-        List<String> lines = new String(tail, StandardCharsets.UTF_8).lines().toList();
-        return String.join("\n", lines.subList(Math.max(0, lines.size() - TAIL_LINES), lines.size()));
+                readLog(file.getFileName().toString(), Math.max(0, file.toFile().length() - CHUNK_BYTES));
+        return OutputExcerpt.selectLines(new String(tail, StandardCharsets.UTF_8));
     }
 
     private Path resolveLog(String path) {

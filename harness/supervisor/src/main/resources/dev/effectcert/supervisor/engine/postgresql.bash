@@ -19,8 +19,22 @@ if ((EUID == 0)); then
     --inh-caps=+dac_override --ambient-caps=+dac_override)
 fi
 
-execute_sql() {
-  "${as_server_user[@]}" postgres --single -j -D "$1" -c exit_on_error=on "$2" >/dev/null
+server_options=(-c listen_addresses=127.0.0.1 -c "port=$EFFECTCERT_PORT" -c unix_socket_directories=)
+client_options=(--host=127.0.0.1 "--port=$EFFECTCERT_PORT" --username=engine --quiet)
+
+# Only psql splits a file into statements correctly, and it needs a running server.
+execute_schema_files() {
+  local exit_code=0
+  "${as_server_user[@]}" postgres -D "$1" "${server_options[@]}" -c log_min_messages=panic &
+  until pg_isready "${client_options[@]}"; do
+    kill -0 $!
+    sleep 0.02
+  done
+  shift
+  psql "${client_options[@]}" --no-psqlrc --set=ON_ERROR_STOP=1 "${@/#/--file=}" >/dev/null || exit_code=$?
+  kill -INT $!
+  wait $!
+  return "$exit_code"
 }
 
 # The rename makes creation atomic, so a kill during it leaves no partial cluster.
@@ -31,10 +45,8 @@ create_cluster() {
   # Any local user can connect, so the superuser stays unreachable.
   echo "host all engine 127.0.0.1/32 trust" >"$staging_directory/pg_hba.conf"
   printf '%s;\n\n' "CREATE ROLE engine LOGIN" "CREATE DATABASE engine OWNER engine" |
-    execute_sql "$staging_directory" postgres
-  for schema_file in "$@"; do
-    { printf 'SET ROLE engine;\n\n' && cat "$schema_file"; } | execute_sql "$staging_directory" engine
-  done
+    "${as_server_user[@]}" postgres --single -j -D "$staging_directory" -c exit_on_error=on postgres >/dev/null
+  (($# == 0)) || execute_schema_files "$staging_directory" "$@"
   mv "$staging_directory" "$cluster_directory"
 }
 
@@ -43,8 +55,7 @@ start_server() {
   # The harness has confirmed that the previous server exited, but its pid may be in use again.
   rm -f "$cluster_directory/postmaster.pid"
   # A killed server would leak its files in /dev/shm, hence mmap. Queue tables need frequent vacuuming.
-  exec "${as_server_user[@]}" postgres -D "$cluster_directory" \
-    -c listen_addresses=127.0.0.1 -c "port=$EFFECTCERT_PORT" -c unix_socket_directories= \
+  exec "${as_server_user[@]}" postgres -D "$cluster_directory" "${server_options[@]}" \
     -c fsync=on -c synchronous_commit=on \
     -c "max_connections=$((100 + 16 * EFFECTCERT_HOST_COUNT))" -c "shared_buffers=$((128 + 4 * EFFECTCERT_HOST_COUNT))MB" \
     -c dynamic_shared_memory_type=mmap -c max_wal_size=4GB -c jit=off \
@@ -52,7 +63,9 @@ start_server() {
 }
 
 check_readiness() {
-  pg_isready --quiet --host=127.0.0.1 "--port=$EFFECTCERT_PORT" --username=engine
+  # Until the rename, the port belongs to the server that executes the schema files.
+  [[ -f $cluster_directory/postmaster.pid ]]
+  pg_isready "${client_options[@]}"
   # A killed server would leak its System V segment. A removed segment lasts until its last process exits.
   ipcrm --shmem-id "$(awk 'NR == 7 { print $2 }' "$cluster_directory/postmaster.pid")"
 }
