@@ -39,6 +39,11 @@ public interface Action {
         return true;
     }
 
+    /** Returns false if, of several executions of a step at their gates, only the latest counts as an owner. */
+    default boolean holdsPredecessors() {
+        return true;
+    }
+
     /** Returns whether every execution must wait at its gate for now. Not called once the action is healed. */
     default boolean holdsGates() {
         return false;

@@ -7,6 +7,12 @@ final class HoldStep implements Action {
         return Status.APPLIED;
     }
 
+    /** The step may outlast its predecessor. */
+    @Override
+    public boolean holdsPredecessors() {
+        return false;
+    }
+
     @Override
     public boolean healAction() {
         return true;

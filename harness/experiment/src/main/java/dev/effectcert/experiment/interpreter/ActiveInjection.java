@@ -58,6 +58,10 @@ final class ActiveInjection {
         stateAge = context.startStopwatch();
         recordEvent(new PointReached(index, context.getHost()));
         action = Actions.applyAction(injection.action(), context);
+        if (!action.holdsPredecessors() && !ownerGates.isEmpty()) {
+            Gate latest = ownerGates.getLast();
+            ownerGates.removeIf(gate -> gate.step() == latest.step() && !gate.equals(latest));
+        }
     }
 
     Action getAction() {

@@ -83,6 +83,20 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldLetSlowStepOutlastItsPredecessor() {
+        Injection slowStep = new Injection(GATE, ActionKind.HOLD_STEP, Release.COMPLETION);
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.PAUSE_HOST, Release.SUCCESSOR_AT_GATE), slowStep);
+        Response predecessor = cell.enterGate(0, 0);
+        cell.advanceClock(2500);
+
+        Response successor = cell.enterGate(1, 0);
+        cell.advanceClock(2500);
+
+        assertThat(predecessor.state).isEqualTo("sent");
+        assertThat(successor.state).isEqualTo("held");
+    }
+
+    @Test
     void shouldLetSuccessorRunUntilNextGate() {
         FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.NEXT_STEP_AT_GATE));
         cell.sendRequest(0, "claim workflow-0");

@@ -60,20 +60,39 @@ public final class Enumerator {
                 .toList();
     }
 
-    /** The third host stays down, so the workflow returns to its displaced owner once a successor has settled step 0. */
+    /** A displaced owner can keep stale state, which shows only when the workflow comes back to it. */
     private static List<Experiment> listReturnsToOwner(Manifest manifest, Trace trace) {
         if (!trace.base().equals(createExperiment(TWO_STEPS)) || !new ActionCatalog(manifest).hasLease()) {
             return List.of();
         }
-        return Stream.of(FIRST_GATE, FIRST_EFFECT)
-                .flatMap(point -> Stream.of(ActionKind.PAUSE_HOST, ActionKind.PARTITION_HOST)
-                        .map(action -> createExperiment(
-                                TWO_STEPS,
-                                new Injection(point, action, Release.NEXT_STEP_AT_GATE),
-                                new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, Release.COMPLETION),
-                                new Injection(Point.atStep(Kind.GATE, 1), ActionKind.HOLD_STEP, Release.AT_ONCE),
-                                createCrash(manifest, Point.atStep(Kind.EFFECT, 1)))))
+        return Stream.of(ActionKind.PAUSE_HOST, ActionKind.PARTITION_HOST)
+                .flatMap(displacement -> Stream.of(
+                        createReturnAtNextStep(manifest, FIRST_GATE, displacement),
+                        createReturnAtNextStep(manifest, FIRST_EFFECT, displacement),
+                        createReturnAtSameStep(displacement)))
                 .toList();
+    }
+
+    /** The third host stays down, so the workflow returns to its displaced owner once a successor has settled step 0. */
+    private static Experiment createReturnAtNextStep(Manifest manifest, Point point, ActionKind displacement) {
+        return createExperiment(
+                TWO_STEPS,
+                new Injection(point, displacement, Release.NEXT_STEP_AT_GATE),
+                new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, Release.COMPLETION),
+                new Injection(Point.atStep(Kind.GATE, 1), ActionKind.HOLD_STEP, Release.AT_ONCE),
+                createCrash(manifest, Point.atStep(Kind.EFFECT, 1)));
+    }
+
+    /** The owner claims step 0 again while its first execution still runs, and that execution then ends first. */
+    private static Experiment createReturnAtSameStep(ActionKind displacement) {
+        Injection slowStep = new Injection(FIRST_GATE, ActionKind.HOLD_STEP, Release.COMPLETION);
+        return createExperiment(
+                TWO_STEPS,
+                slowStep,
+                new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, Release.COMPLETION),
+                new Injection(Point.PREVIOUS_FAULT, displacement, Release.SUCCESSOR_AT_GATE),
+                new Injection(FIRST_GATE, ActionKind.CRASH_HOST, Release.SUCCESSOR_AT_GATE),
+                slowStep);
     }
 
     /** Other workflows can change an engine's statements, and the shapes of hidden traffic need not recur. */

@@ -80,7 +80,13 @@ class EnumeratorTest {
                         ActionKind.PAUSE_HOST,
                         ActionKind.RESTART_OTHER_HOST,
                         ActionKind.HOLD_STEP,
-                        ActionKind.CRASH_HOST));
+                        ActionKind.CRASH_HOST))
+                .contains(List.of(
+                        ActionKind.HOLD_STEP,
+                        ActionKind.RESTART_OTHER_HOST,
+                        ActionKind.PARTITION_HOST,
+                        ActionKind.CRASH_HOST,
+                        ActionKind.HOLD_STEP));
         assertThat(Enumerator.listOptional(createManifest(null), TRACE, 1, 0))
                 .allMatch(experiment -> experiment.injections().size() <= 2);
     }
