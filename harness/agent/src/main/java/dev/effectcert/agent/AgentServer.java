@@ -99,6 +99,9 @@ public final class AgentServer implements AutoCloseable {
                 AgentEndpoints.PASS_DRAIN_DEADLINE,
                 caller -> runs.getSession(caller).getPhases().passDrainDeadline());
         server.addRoute(
+                RemoteScheduler.EXCHANGE_JOBS,
+                body -> runs.getSession(body.runId()).getScheduler().exchangeJobs(body.request()));
+        server.addRoute(
                 AgentEndpoints.PREPARE_SEAL, caller -> runs.getSession(caller).prepareSeal());
         server.addRoute(
                 AgentEndpoints.CONFIRM_SEAL, caller -> runs.getSession(caller).confirmSeal());

@@ -17,6 +17,7 @@ import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.run.RunShare;
+import dev.effectcert.experiment.scheduler.JobSource;
 import dev.effectcert.gateway.Gateway;
 import dev.effectcert.gateway.GatewayConfig;
 import dev.effectcert.gateway.HttpGateway;
@@ -121,7 +122,8 @@ final class RunSession implements AutoCloseable {
         deployment = context.createMainDeployment(directory, sandbox);
         proxy = context.openProxy(deployment, tunnelClient, assignment.outageTimeout());
         faultLog = new FaultLog(gateway.getRecorder(), context.listOwnFaults());
-        experiments = new Experiments(context, proxy, directory, sandbox, maxCellCount);
+        experiments = new Experiments(
+                context, proxy, directory, sandbox, maxCellCount, new RemoteScheduler(tunnelClient, assignment));
         runner = new PhaseRunner(context, deployment, proxy, faultLog, experiments, hooks);
         phases = new PhaseQueue(context, runner, experiments);
         sandbox.startMonitor(this::stopAtLimit, this::recordFailure);
@@ -133,6 +135,10 @@ final class RunSession implements AutoCloseable {
 
     Assignment getAssignment() {
         return assignment;
+    }
+
+    JobSource getScheduler() {
+        return experiments.getScheduler();
     }
 
     LinkProxy getProxy() {

@@ -43,11 +43,18 @@ final class RunTable implements AutoCloseable {
         RunEntry entry = entries.getOrDefault(caller.runId(), new RunEntry());
         synchronized (entry) {
             checkEpoch(entry, caller);
+            return getSession(caller.runId());
+        }
+    }
+
+    /** For the other agents of the run, which have no epoch. */
+    RunSession getSession(String runId) {
+        RunEntry entry = entries.getOrDefault(runId, new RunEntry());
+        synchronized (entry) {
             if (entry.session == null) {
                 throw new HttpStatusException(
                         404,
-                        "run " + caller.runId()
-                                + (entry.released ? " has been released" : " is not assigned to this agent"));
+                        "run " + runId + (entry.released ? " has been released" : " is not assigned to this agent"));
             }
             return entry.session;
         }

@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 
 /** The processors and the memory of a machine, or of the container on it. The default methods measure this one. */
@@ -16,9 +18,18 @@ public interface Machine {
         return Runtime.getRuntime().availableProcessors();
     }
 
-    /** Returns the share of processor time, from 0 to 1, that was used since the previous call in this process. */
-    default double measureProcessorLoad() {
-        return getSystem().getCpuLoad();
+    /** Returns a meter of the share of processor time, from 0 to 1, that was used since its previous call. */
+    default DoubleSupplier createLoadMeter() {
+        String processorList = readLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith("Cpus_allowed_list:"))
+                .findFirst()
+                .orElseThrow()
+                .replaceAll(".*\\s", "");
+        // The nice value is the 17th field after the command.
+        boolean isNiced = readLines(Path.of("/proc/self/stat")).getFirst().matches(".*\\)( \\S+){16} [1-9].*");
+        ProcessorLoad load = new ProcessorLoad(processorList, isNiced, () -> readLines(Path.of("/proc/stat")));
+        // Only the bean knows a container's quota, but it ignores the affinity mask.
+        return load.getProcessorCount() > getCoreCount() ? getSystem()::getCpuLoad : load;
     }
 
     default long measureAvailableBytes() {
@@ -53,11 +64,15 @@ public interface Machine {
     }
 
     private static long readField(Path file, String prefix) {
+        return readLines(file).stream()
+                .filter(line -> line.startsWith(prefix))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                .sum();
+    }
+
+    private static List<String> readLines(Path file) {
         try {
-            return Files.readAllLines(file).stream()
-                    .filter(line -> line.startsWith(prefix))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-                    .sum();
+            return Files.readAllLines(file);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + file, e);
         }

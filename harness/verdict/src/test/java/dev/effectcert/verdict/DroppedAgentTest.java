@@ -8,10 +8,14 @@ import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,12 +32,12 @@ class DroppedAgentTest {
     private List<CellScript> survivors;
 
     @Test
-    void shouldPassOnlyOnceEverySurvivorHasTakenOverItsShare() {
+    void shouldPassOnlyOnceItsExperimentsHaveBeenRepeated() {
         startRun(Guarantee.EXACTLY_ONCE);
         startSingle(lostCell).endExperiment().addAgentEvents(new HarnessFailed("the disk is full"));
         assertThat(judgeOutcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
 
-        survivors.forEach(DroppedAgentTest::takeOverShare);
+        survivors.forEach(DroppedAgentTest::recordDrop);
         assertThat(judgeOutcome()).as("without a repetition").isEqualTo(Outcome.RUNNER_BLOCKED);
 
         startSingle(survivors.getFirst()).endExperiment();
@@ -44,10 +48,12 @@ class DroppedAgentTest {
     }
 
     @Test
-    void shouldNotPassIfSurvivorKeptItsEarlierPlan() {
+    void shouldNotPassIfItsTraceNeverReachedTheScheduler() {
         startRun(Guarantee.EXACTLY_ONCE);
-        takeOverShare(survivors.getFirst());
-        survivors.getLast().addAgentEvents(new AgentDropped(LOST_AGENT));
+        Experiment base = new Experiment(WorkflowShape.TWO_STEPS, Precondition.SETTLED_STEP, List.of());
+        survivors.getFirst().addEvents(new TracesPlanned(List.of(base)));
+        lostCell.addEvents(new WorkflowTraced(new Trace(base, List.of(), true, false)));
+        survivors.forEach(DroppedAgentTest::recordDrop);
         startSingle(survivors.getFirst()).endExperiment();
 
         assertThat(judgeOutcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
@@ -66,7 +72,7 @@ class DroppedAgentTest {
         if (hasEnded) {
             lostCell.endExperiment();
         }
-        survivors.forEach(DroppedAgentTest::takeOverShare);
+        survivors.forEach(DroppedAgentTest::recordDrop);
         startSingle(survivors.getFirst()).endExperiment();
 
         assertThat(judgeOutcome()).isEqualTo(expected);
@@ -76,7 +82,7 @@ class DroppedAgentTest {
     void shouldNotPassIfStoredDuplicateLacksItsDeclaration() {
         startRun(Guarantee.EXACTLY_ONCE);
         startSingle(lostCell).sendEffect(B, "second").endExperiment();
-        survivors.forEach(DroppedAgentTest::takeOverShare);
+        survivors.forEach(DroppedAgentTest::recordDrop);
         startSingle(survivors.getFirst()).endExperiment();
         MemoryEvidence evidence = history.toEvidence();
         long lossNs = History.readClockNs(LOST_AGENT, 5000);
@@ -96,8 +102,8 @@ class DroppedAgentTest {
         lostCell = new CellScript(history, LOST_AGENT).requireExperiments(SINGLE);
     }
 
-    private static void takeOverShare(CellScript cell) {
-        cell.addAgentEvents(new AgentDropped(LOST_AGENT)).addEvents(new TracesPlanned(List.of(CellScript.BASE)));
+    private static void recordDrop(CellScript cell) {
+        cell.addAgentEvents(new AgentDropped(LOST_AGENT));
     }
 
     private static CellScript startSingle(CellScript cell) {

@@ -159,9 +159,8 @@ class ExperimentJudgeTest {
     }
 
     @Test
-    void shouldNotPassWithoutTheCellsOfAnAgent() {
-        startSingle().endExperiment();
-        history.removeEvents(InCell.class, envelope -> envelope.cell() == 1);
+    void shouldNotPassWithoutPlanOfTraces() {
+        history.removeEvents(InCell.class, envelope -> envelope.event() instanceof TracesPlanned);
 
         assertReason(Requirement.SINGLE_EFFECT, Reason.PLAN_INCOMPLETE);
     }

@@ -10,7 +10,7 @@ import java.util.List;
  */
 public sealed interface ExperimentEvent extends Event {
 
-    /** The agent will trace each of {@code bases}. A pass needs a {@link WorkflowTraced} for those without a fault. */
+    /** The run will trace each of {@code bases}. A pass needs a {@link WorkflowTraced} for those without a fault. */
     record TracesPlanned(List<Experiment> bases) implements ExperimentEvent {}
 
     record WorkflowTraced(Trace trace) implements ExperimentEvent {}
@@ -18,7 +18,7 @@ public sealed interface ExperimentEvent extends Event {
     record TraceFailed(Experiment base, String cause) implements ExperimentEvent {}
 
     /**
-     * The agent will run {@code experiments}. Recorded before any of them starts, in as many parts as necessary.
+     * The run has {@code experiments}. Recorded before any of them starts, in as many parts as necessary.
      *
      * @param required whether a pass needs each of them to land or to be inapplicable
      */

@@ -25,7 +25,11 @@ public record ExperimentAttempt(Experiment experiment, Status status, String cau
         ACTION_NOT_APPLIED,
         LAB_NOISE,
         ENGINE_NOISE,
-        UNFINISHED
+        UNFINISHED;
+
+        public boolean needsRetry() {
+            return this != LANDED && this != INAPPLICABLE;
+        }
     }
 
     /**
@@ -56,6 +60,6 @@ public record ExperimentAttempt(Experiment experiment, Status status, String cau
     }
 
     public boolean needsRetry() {
-        return status != Status.LANDED && status != Status.INAPPLICABLE;
+        return status.needsRetry();
     }
 }

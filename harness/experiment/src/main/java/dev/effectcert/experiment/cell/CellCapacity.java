@@ -20,7 +20,10 @@ public final class CellCapacity {
     // Its usage cannot be measured yet, so it is charged that of a heavy engine.
     private static final long BYTES_PER_STARTING_CELL = 512 << 20;
     // Scheduling delays, which are noise for every deployment, grow quickly above this.
-    private static final double MAX_PROCESSOR_LOAD = 0.6;
+    private static final double MAX_LOAD_FOR_JOB = 0.9;
+    // A cell costs memory and polls until the seal, so one is added only if there is lasting room for its work.
+    private static final double MAX_MEAN_LOAD_FOR_CELL = 0.75;
+    private static final double LOAD_SMOOTHING_FACTOR = 0.125;
     // The rest is left for the main deployment's load, and for the growth of the cells themselves.
     private static final double MAX_MEMORY_SHARE = 0.5;
     private static final double MAX_LIMIT_USAGE = 0.5;
@@ -28,6 +31,8 @@ public final class CellCapacity {
     private final int maxCellCount;
     private final Machine machine;
     private final DoubleSupplier sandboxUsage;
+    private final DoubleSupplier loadMeter;
+    private double meanLoad;
     private long reservedBytes;
     private volatile Phase phase = Phase.RACES;
 
@@ -36,6 +41,7 @@ public final class CellCapacity {
         this.maxCellCount = maxCellCount;
         this.machine = machine;
         this.sandboxUsage = sandboxUsage;
+        loadMeter = machine.createLoadMeter();
     }
 
     public static int chooseMaxCellCount(int coreCount) {
@@ -63,25 +69,32 @@ public final class CellCapacity {
                     "no cell fits this machine: one needs at least %d MiB of memory, but %d MiB is available"
                             .formatted(MIN_BYTES_PER_CELL >> 20, availableBytes >> 20));
         }
-        reservedBytes = Math.max(reservedBytes, (long) (availableBytes * (1 - MAX_MEMORY_SHARE)));
+        reservedBytes = (long) (availableBytes * (1 - MAX_MEMORY_SHARE));
     }
 
     /** Returns how many cells may be busy until the next call. */
     int computeBusyLimit(int busyCount) {
+        double load = loadMeter.getAsDouble();
+        meanLoad += LOAD_SMOOTHING_FACTOR * (load - meanLoad);
         // Even with idle processors, experiments would compete with the load for the disks and the witness.
         if (phase == Phase.LOAD) {
             return 0;
         }
-        // Before the load, every experiment waits for the traces. After it, waiting would help no other phase.
-        int floor = phase == Phase.HEALING ? machine.getCoreCount() : getMaxStartingCount();
-        return Math.max(
-                floor, machine.measureProcessorLoad() < MAX_PROCESSOR_LOAD ? busyCount + getMaxStartingCount() : 0);
+        return Math.max(getMinBusyCount(), load < MAX_LOAD_FOR_JOB ? busyCount + getMaxStartingCount() : 0);
+    }
+
+    /** Before the load, every experiment waits for the traces. After it, waiting would help no other phase. */
+    private int getMinBusyCount() {
+        return phase == Phase.HEALING ? machine.getCoreCount() : getMaxStartingCount();
     }
 
     /** Returns whether a cell may join {@code liveCount} others, of which {@code startingCount} are not ready yet. */
     boolean admitsCell(int liveCount, int startingCount) {
 
-        return liveCount < maxCellCount && startingCount < getMaxStartingCount() && hasRoom(startingCount);
+        return liveCount < maxCellCount
+                && startingCount < getMaxStartingCount()
+                && (liveCount < getMinBusyCount() || meanLoad < MAX_MEAN_LOAD_FOR_CELL)
+                && hasRoom(startingCount);
     }
 
     /** Returns whether a cell that takes no further job may keep running, beside {@code retiredCount} others and its replacement. */

@@ -1,10 +1,14 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.JobResult;
+import dev.effectcert.experiment.scheduler.JobSource;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -13,37 +17,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Runs jobs on as many cells as its {@link CellCapacity} admits, one at a time on each. The thread that calls {@link
+ * Takes jobs from the run's scheduler, and runs them on as many cells as its {@link CellCapacity} admits, one at a time on each. The thread that calls {@link
  * #runJobs} owns all state, and the jobs' tasks report to it.
  */
-final class CellPool<C extends CellPool.Member> {
+final class CellPool {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
     private static final int MIN_LOSSES_TO_GIVE_UP = 8;
 
-    /** The life cycle of a cell. Its methods block. */
-    interface Member {
-        /** Returns false if the cell did not start, in which case it has been stopped. */
-        boolean startCell();
-
-        /** Returns whether a further job may run. */
-        boolean isReusable();
-
-        boolean isStopped();
-
-        void stopCell(String cause);
-    }
-
-    interface Job<C> {
-        /** Returns the jobs that follow from this one. */
-        List<Job<C>> runJob(C cell);
-    }
-
+    private final int agent;
+    private final JobSource source;
     private final CellCapacity capacity;
-    private final Supplier<C> cellFactory;
+    private final Supplier<ExperimentCell> cellFactory;
     private final TaskScope tasks;
     private final BlockingQueue<Runnable> reports = new LinkedBlockingQueue<>();
-    private final Deque<Job<C>> jobs = new ArrayDeque<>();
-    private final Deque<C> idleCells = new ArrayDeque<>();
+    private final List<JobResult> unreportedResults = new ArrayList<>();
+    private final Deque<ExperimentCell> idleCells = new ArrayDeque<>();
+    private long requestCount;
     private int startingCount;
     private int workingCount;
     private int retiredCount;
@@ -51,28 +40,34 @@ final class CellPool<C extends CellPool.Member> {
     private int reuseCount;
     private volatile boolean areJobsSkipped;
 
-    CellPool(CellCapacity capacity, Supplier<C> cellFactory, TaskScope tasks) {
+    CellPool(
+            int agent, JobSource source, CellCapacity capacity, Supplier<ExperimentCell> cellFactory, TaskScope tasks) {
+        this.agent = agent;
+        this.source = source;
         this.capacity = capacity;
         this.cellFactory = cellFactory;
         this.tasks = tasks;
     }
 
-    /** Returns once every job has run, or most cells were lost to their jobs or did not start. */
-    void runJobs(List<Job<C>> initialJobs) {
-        jobs.addAll(initialJobs);
+    /** Starts the first cell, which is exempt from the limits. */
+    void startPool() {
         capacity.reserveMemory();
-        while (hasWork()) {
+        startCell();
+    }
+
+    /** Returns once the run has no job left on any agent, or this agent has given up. */
+    void runJobs(List<JobResult> corrections) {
+        unreportedResults.addAll(corrections);
+        while (true) {
             int busyLimit = capacity.computeBusyLimit(countBusyCells());
             Deadline nextSample = Deadline.fromTimeout(SAMPLE_INTERVAL);
-            while (hasWork() && !nextSample.hasPassed()) {
-                assignJobs(busyLimit);
-                Waits.runBlocking(() -> {
-                    Runnable report = reports.poll(nextSample.getRemainingTime().toNanos(), TimeUnit.NANOSECONDS);
-                    if (report != null) {
-                        report.run();
-                    }
-                });
-            }
+            do {
+                boolean isFinished = exchangeJobs(hasGivenUp() ? 0 : busyLimit);
+                if (countBusyCells() == 0 && (isFinished || hasGivenUp())) {
+                    return;
+                }
+                Waits.runBlocking(() -> acceptReports(nextSample));
+            } while (!nextSample.hasPassed());
         }
     }
 
@@ -80,36 +75,44 @@ final class CellPool<C extends CellPool.Member> {
         areJobsSkipped = true;
     }
 
-    private boolean hasWork() {
-        return countBusyCells() > 0 || !(jobs.isEmpty() || areJobsSkipped || isLosingMostCells());
-    }
-
-    /** Each loss costs a recovery deadline and a start, so such an engine would occupy the lab for hours. */
-    private boolean isLosingMostCells() {
-        return lossCount >= MIN_LOSSES_TO_GIVE_UP && lossCount > reuseCount;
+    /** Each loss of a cell costs a recovery deadline and a start, so an engine that loses most would occupy the lab for hours. */
+    private boolean hasGivenUp() {
+        return areJobsSkipped || (lossCount >= MIN_LOSSES_TO_GIVE_UP && lossCount > reuseCount);
     }
 
     private int countBusyCells() {
         return startingCount + workingCount;
     }
 
-    private void assignJobs(int busyLimit) {
-        idleCells.removeIf(Member::isStopped);
-        while (!jobs.isEmpty() && !areJobsSkipped && countBusyCells() < busyLimit && !isLosingMostCells()) {
-            if (!idleCells.isEmpty()) {
-                startJob(jobs.remove(), idleCells.remove());
-            } else if (countBusyCells() == 0
-                    || (startingCount < jobs.size() && capacity.admitsCell(countBusyCells(), startingCount))) {
-                startCell();
-            } else {
-                return;
-            }
+    private void acceptReports(Deadline deadline) throws InterruptedException {
+        for (Runnable report = reports.poll(deadline.getRemainingTime().toNanos(), TimeUnit.NANOSECONDS);
+                report != null;
+                report = reports.poll()) {
+            report.run();
         }
+    }
+
+    /** Returns whether the run has no job left. */
+    private boolean exchangeJobs(int busyLimit) {
+        idleCells.removeIf(ExperimentCell::isStopped);
+        JobSource.Reply reply = source.exchangeJobs(new JobSource.Request(
+                agent,
+                requestCount++,
+                List.copyOf(unreportedResults),
+                Math.clamp((long) busyLimit - countBusyCells(), 0, idleCells.size())));
+        unreportedResults.clear();
+        reply.jobs().forEach(job -> startJob(job, idleCells.remove()));
+        while (startingCount < reply.queuedCount()
+                && countBusyCells() < busyLimit
+                && (countBusyCells() == 0 || capacity.admitsCell(countBusyCells(), startingCount))) {
+            startCell();
+        }
+        return reply.finished();
     }
 
     private void startCell() {
         startingCount++;
-        C cell = cellFactory.get();
+        ExperimentCell cell = cellFactory.get();
         tasks.startTask(() -> {
             boolean isStarted = cell.startCell();
             reports.add(() -> {
@@ -123,17 +126,17 @@ final class CellPool<C extends CellPool.Member> {
         });
     }
 
-    private void startJob(Job<C> job, C cell) {
+    private void startJob(Job job, ExperimentCell cell) {
         workingCount++;
         tasks.startTask(() -> {
-            List<Job<C>> furtherJobs = job.runJob(cell);
-            reports.add(() -> finishJob(cell, furtherJobs));
+            JobResult result = cell.runJob(job);
+            reports.add(() -> finishJob(cell, result));
         });
     }
 
-    private void finishJob(C cell, List<Job<C>> furtherJobs) {
+    private void finishJob(ExperimentCell cell, JobResult result) {
         workingCount--;
-        jobs.addAll(furtherJobs);
+        unreportedResults.add(result);
         if (cell.isReusable()) {
             reuseCount++;
             idleCells.add(cell);
@@ -144,7 +147,7 @@ final class CellPool<C extends CellPool.Member> {
     }
 
     /** A stopped cell has no quiet window, so it denies a pass and proves no lost effect. It is stopped only for lack of capacity. */
-    private void retireCell(C cell) {
+    private void retireCell(ExperimentCell cell) {
         if (cell.isStopped()) {
             return;
         }

@@ -1,21 +1,19 @@
 package dev.effectcert.experiment.cell;
 
-import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.experiment.ExperimentAttempt;
-import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.plan.experiment.Trace;
-import java.util.List;
-import java.util.Optional;
+import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.JobResult;
 
-/** A cell as the {@link ExperimentScheduler} sees it. Its methods block, and one thread calls them at a time. */
-interface ExperimentCell extends CellPool.Member {
-    void recordEvent(Event event);
+/** A cell as its {@link CellPool} sees it. Its methods block, and one thread calls them at a time. */
+interface ExperimentCell {
+    /** Returns false if the cell did not start, in which case it has been stopped. */
+    boolean startCell();
 
-    Optional<Trace> traceExperiment(Experiment base);
+    JobResult runJob(Job job);
 
-    /** Returns empty if the cell was stopped meanwhile. */
-    Optional<ExperimentAttempt> runExperiment(Experiment experiment);
+    /** Returns whether a further job may run. */
+    boolean isReusable();
 
-    /** Lists every attempt on this cell, with the status that its records show by now. */
-    List<ExperimentAttempt> listAttempts();
+    boolean isStopped();
+
+    void stopCell(String cause);
 }

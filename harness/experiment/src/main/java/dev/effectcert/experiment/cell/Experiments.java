@@ -4,19 +4,25 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.scheduler.ExperimentProgress;
+import dev.effectcert.experiment.scheduler.ExperimentScheduler;
+import dev.effectcert.experiment.scheduler.JobResult;
+import dev.effectcert.experiment.scheduler.JobSource;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.Machine;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.Waits;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
-/** This agent's experiments in one run, and their cells, which run until it is closed. Thread-safe. */
+/** This agent's part in the experiments of one run, and its cells, which run until it is closed. Thread-safe. */
 public final class Experiments implements AutoCloseable {
     private final RunContext context;
     private final LinkProxy proxy;
@@ -25,26 +31,48 @@ public final class Experiments implements AutoCloseable {
     private final CellCapacity capacity;
     private final ExperimentScheduler scheduler;
     private final List<SupervisedCell> cells = new CopyOnWriteArrayList<>();
-    private final CellPool<ExperimentCell> pool;
-    private final AtomicBoolean hasShareGrown = new AtomicBoolean();
-    private volatile CompletableFuture<?> completion = CompletableFuture.completedFuture(true);
+    private final CellPool pool;
+    private final SortedSet<Integer> droppedAgents = new ConcurrentSkipListSet<>();
+    private volatile @Nullable CompletableFuture<?> backgroundJobs;
 
-    public Experiments(RunContext context, LinkProxy proxy, RunDirectory directory, Sandbox sandbox, int maxCellCount) {
+    /** {@code remoteScheduler} leads to the agent that has the run's scheduler, if that is another one. */
+    public Experiments(
+            RunContext context,
+            LinkProxy proxy,
+            RunDirectory directory,
+            Sandbox sandbox,
+            int maxCellCount,
+            JobSource remoteScheduler) {
         this.context = context;
         this.proxy = proxy;
         this.directory = directory;
         this.sandbox = sandbox;
         capacity = new CellCapacity(maxCellCount, Machine.CURRENT, sandbox::getUsageShare);
-        pool = new CellPool<>(capacity, this::createCell, context.tasks());
-        scheduler =
-                new ExperimentScheduler(context.share().run(), context.share().agentIndex());
+        scheduler = new ExperimentScheduler(
+                context.share().run(), event -> cells.getFirst().recordEvent(event));
+        pool = new CellPool(
+                context.share().agentIndex(),
+                hasScheduler() ? scheduler : remoteScheduler,
+                capacity,
+                this::createCell,
+                context.tasks());
+    }
+
+    public JobSource getScheduler() {
+        return scheduler;
     }
 
     /** Starts the run's experiments, if it has any, in the processor time that the main deployment leaves. */
     public void startExperiments() {
         if (context.share().run().hasCells()) {
 
-            completion = context.tasks().forkTask(() -> pool.runJobs(List.of(scheduler::planRun)));
+            backgroundJobs = context.tasks().forkTask(() -> {
+                pool.startPool();
+                if (hasScheduler()) {
+                    scheduler.planRun();
+                }
+                pool.runJobs(List.of());
+            });
         }
     }
 
@@ -56,36 +84,36 @@ public final class Experiments implements AutoCloseable {
     /** Blocks until the experiments have ended. The main deployment must have no further work. */
     public void finishExperiments() {
         capacity.setPhase(Phase.HEALING);
-        Waits.awaitResult(completion);
-        if (hasShareGrown.getAndSet(false)) {
-            pool.runJobs(List.of(scheduler::planRun));
+        if (backgroundJobs == null) {
+            scheduler.skipPlanning();
+            return;
         }
-        while (!cells.isEmpty()) {
+        Waits.awaitResult(backgroundJobs);
+        List<JobResult> corrections = List.of();
+        do {
+            pool.runJobs(corrections);
             // A stall that began in the last experiment is recorded only once it has passed the threshold.
             Waits.sleepFor(context.plan().getStallThreshold().multipliedBy(2));
-            List<CellPool.Job<ExperimentCell>> retries = scheduler.listLateRetries();
-            if (retries.isEmpty()) {
-                return;
-            }
-            pool.runJobs(retries);
-        }
+            corrections = cells.stream()
+                    .flatMap(cell -> cell.pollCorrections().stream())
+                    .toList();
+        } while (!corrections.isEmpty());
     }
 
     public void skipRemainingExperiments() {
         pool.skipRemainingJobs();
     }
 
-    /** Takes over a part of the experiments of {@code agent}, which the next {@link #finishExperiments} runs. Idempotent. */
+    /** The next {@link #finishExperiments} helps to repeat the experiments of {@code agent}. Idempotent. */
     public void dropAgent(int agent) {
-        // The judge takes a plan that follows this record for one that covers the larger share.
-        if (scheduler.dropAgent(agent)) {
+        if (droppedAgents.add(agent)) {
             context.recordEvent(new AgentDropped(agent));
-            hasShareGrown.set(true);
+            scheduler.dropAgent(agent);
         }
     }
 
     public List<Integer> listDroppedAgents() {
-        return scheduler.listDroppedAgents();
+        return List.copyOf(droppedAgents);
     }
 
     public List<Host> listHosts() {
@@ -101,6 +129,10 @@ public final class Experiments implements AutoCloseable {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             cells.forEach(cell -> executor.execute(cell::close));
         }
+    }
+
+    private boolean hasScheduler() {
+        return context.share().agentIndex() == ExperimentScheduler.AGENT;
     }
 
     private ExperimentCell createCell() {

@@ -1,17 +1,25 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.interpreter.CellExplorer;
+import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.supervisor.engine.EngineStartException;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -31,6 +39,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private final CellExplorer explorer;
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
+    private final Map<RecordId, Status> reportedStatuses = new HashMap<>();
     private boolean hasRunControls;
     private volatile boolean isClean = true;
 
@@ -49,32 +58,56 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         });
     }
 
-    @Override
-    public void recordEvent(Event event) {
+    void recordEvent(Event event) {
         cell.getRecorder().recordEvent(event);
     }
 
     @Override
-    public Optional<Trace> traceExperiment(Experiment base) {
-        return callInCell(Optional.empty(), () -> {
-            Optional<Trace> trace = explorer.traceExperiment(base);
-            cleanCell();
-            return trace;
-        });
+    public JobResult runJob(Job job) {
+        Stopwatch age = new Stopwatch(cell.getRecorder());
+        if (job.traced()) {
+            Optional<Trace> trace = callInCell(Optional.empty(), () -> traceExperiment(job.experiment()));
+            return new JobResult(
+                    job,
+                    trace.isPresent() ? Status.LANDED : Status.UNFINISHED,
+                    trace.orElse(null),
+                    age.getElapsedTime());
+        }
+        Status status = callInCell(Status.UNFINISHED, () -> runExperiment(job.experiment()));
+        return new JobResult(job, status, null, age.getElapsedTime());
     }
 
-    @Override
-    public Optional<ExperimentAttempt> runExperiment(Experiment experiment) {
-        return callInCell(Optional.empty(), () -> {
-            explorer.runExperiment(experiment);
-            // A stall is recorded when it ends, so the status is derived last.
-            cleanCell();
-            return Optional.of(listAttempts().getLast());
-        });
+    /** Returns, once each, the attempts that noise touched and whose results did not say so. No job may be running. */
+    List<JobResult> pollCorrections() {
+        return listAttempts().stream()
+                .filter(attempt -> attempt.status() == Status.LAB_NOISE || attempt.status() == Status.ENGINE_NOISE)
+                .filter(this::markReported)
+                .map(attempt ->
+                        new JobResult(new Job(attempt.experiment(), false), attempt.status(), null, Duration.ZERO))
+                .toList();
     }
 
-    @Override
-    public List<ExperimentAttempt> listAttempts() {
+    private Optional<Trace> traceExperiment(Experiment base) {
+        Optional<Trace> trace = explorer.traceExperiment(base);
+        cleanCell();
+        return trace;
+    }
+
+    private Status runExperiment(Experiment experiment) {
+        explorer.runExperiment(experiment);
+        // A stall is recorded when it ends, so the status is derived last.
+        cleanCell();
+        ExperimentAttempt attempt = listAttempts().getLast();
+        markReported(attempt);
+        return attempt.status();
+    }
+
+    /** Returns whether the status differs from the one that was reported before. */
+    private boolean markReported(ExperimentAttempt attempt) {
+        return reportedStatuses.put(attempt.records().getFirst().id(), attempt.status()) != attempt.status();
+    }
+
+    private List<ExperimentAttempt> listAttempts() {
         return ExperimentAttempt.listAttempts(cell.listRecords(), cell.getStallThreshold());
     }
 

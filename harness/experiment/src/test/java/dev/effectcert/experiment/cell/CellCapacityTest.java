@@ -54,6 +54,18 @@ class CellCapacityTest {
     }
 
     @Test
+    void shouldUseIdleCellsButAddNoneUnderLastingLoad() {
+        machine.processorLoad = 0.85;
+        assertThat(capacity.computeBusyLimit(10)).isEqualTo(14);
+        assertThat(capacity.admitsCell(10, 0)).isTrue();
+
+        for (int sample = 0; sample < 30; sample++) {
+            assertThat(capacity.computeBusyLimit(10)).isEqualTo(14);
+        }
+        assertThat(capacity.admitsCell(10, 0)).isFalse();
+    }
+
+    @Test
     void shouldPauseForTheLoadOnIdleMachine() {
         capacity.setPhase(Phase.LOAD);
 

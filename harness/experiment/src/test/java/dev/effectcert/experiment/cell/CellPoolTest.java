@@ -2,9 +2,16 @@ package dev.effectcert.experiment.cell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.experiment.cell.CellPool.Job;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.JobResult;
+import dev.effectcert.experiment.scheduler.JobSource;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,11 +24,22 @@ import org.junit.jupiter.api.Timeout;
 class CellPoolTest {
     private final List<FakeMember> cells = new ArrayList<>();
     private boolean isStartable = true;
+    private boolean isReusable = true;
+    private CountDownLatch concurrentJobs = new CountDownLatch(0);
+    private int queuedCount;
+    private int unfinishedCount;
 
-    private final class FakeMember implements CellPool.Member {
+    private final class FakeMember implements ExperimentCell {
         final AtomicInteger jobCount = new AtomicInteger();
         volatile boolean isStopped;
-        volatile boolean isReusable = true;
+
+        @Override
+        public JobResult runJob(Job job) {
+            concurrentJobs.countDown();
+            Waits.runBlocking(concurrentJobs::await);
+            jobCount.incrementAndGet();
+            return new JobResult(job, ExperimentAttempt.Status.LANDED, null, Duration.ofSeconds(1));
+        }
 
         @Override
         public boolean isReusable() {
@@ -46,16 +64,10 @@ class CellPoolTest {
     }
 
     @Test
-    void shouldRunJobsAndTheirSuccessorsOnAsManyCellsAsAllowed() {
-        CountDownLatch concurrentJobs = new CountDownLatch(5);
-        Job<FakeMember> job = cell -> {
-            concurrentJobs.countDown();
-            Waits.runBlocking(concurrentJobs::await);
-            cell.jobCount.incrementAndGet();
-            return List.of(createJob(true));
-        };
+    void shouldRunJobsOnAsManyCellsAsAllowed() {
+        concurrentJobs = new CountDownLatch(5);
 
-        runJobs(5, Collections.nCopies(50, job));
+        runJobs(5, 100);
 
         assertThat(cells).hasSize(5).noneMatch(FakeMember::isStopped).allMatch(cell -> cell.jobCount.get() > 0);
         assertThat(cells.stream().mapToInt(cell -> cell.jobCount.get()).sum()).isEqualTo(100);
@@ -63,7 +75,8 @@ class CellPoolTest {
 
     @Test
     void shouldReplaceUnusableCellsAndKeepTheFirstRunning() {
-        runJobs(4, Collections.nCopies(6, createJob(false)));
+        isReusable = false;
+        runJobs(4, 6);
 
         assertThat(cells)
                 .filteredOn(cell -> cell.jobCount.get() == 1)
@@ -74,7 +87,8 @@ class CellPoolTest {
 
     @Test
     void shouldGiveUpIfMostJobsLoseTheirCell() {
-        runJobs(1, Collections.nCopies(100, createJob(false)));
+        isReusable = false;
+        runJobs(1, 100);
 
         assertThat(cells).hasSize(8);
     }
@@ -83,30 +97,35 @@ class CellPoolTest {
     void shouldGiveUpIfNoCellStarts() {
         isStartable = false;
 
-        runJobs(4, List.of(createJob(true)));
+        runJobs(4, 1);
 
         assertThat(cells).hasSize(8).allMatch(cell -> cell.jobCount.get() == 0);
     }
 
-    private void runJobs(int maxCellCount, List<Job<FakeMember>> jobs) {
+    private void runJobs(int maxCellCount, int jobCount) {
+        queuedCount = jobCount;
+        unfinishedCount = jobCount;
         Thread testThread = Thread.currentThread();
         try (TaskScope tasks = new TaskScope(_ -> testThread.interrupt())) {
-            CellPool<FakeMember> pool = new CellPool<>(
+            CellPool pool = new CellPool(
+                    0,
+                    this::exchangeJobs,
                     new CellCapacity(maxCellCount, new FakeMachine(), () -> 0),
                     () -> {
                         cells.add(new FakeMember());
                         return cells.getLast();
                     },
                     tasks);
-            pool.runJobs(jobs);
+            pool.startPool();
+            pool.runJobs(List.of());
         }
     }
 
-    private static Job<FakeMember> createJob(boolean isReusable) {
-        return cell -> {
-            cell.jobCount.incrementAndGet();
-            cell.isReusable = isReusable;
-            return List.of();
-        };
+    private JobSource.Reply exchangeJobs(JobSource.Request request) {
+        int jobCount = Math.min(queuedCount, request.idleCellCount());
+        queuedCount -= jobCount;
+        unfinishedCount -= request.results().size();
+        Job job = new Job(new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of()), false);
+        return new JobSource.Reply(Collections.nCopies(jobCount, job), queuedCount, unfinishedCount == 0);
     }
 }

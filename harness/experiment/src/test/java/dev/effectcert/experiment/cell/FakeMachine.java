@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.supervisor.Machine;
+import java.util.function.DoubleSupplier;
 
 /** A machine of 16 cores whose measurements the test sets. */
 final class FakeMachine implements Machine {
@@ -13,8 +14,8 @@ final class FakeMachine implements Machine {
     }
 
     @Override
-    public double measureProcessorLoad() {
-        return processorLoad;
+    public DoubleSupplier createLoadMeter() {
+        return () -> processorLoad;
     }
 
     @Override

@@ -56,10 +56,7 @@ final class CoverageChecker {
     Map<Experiment, Boolean> getPlannedExperiments() {
         Map<Experiment, Boolean> planned = new HashMap<>();
         for (Recorded<ExperimentsPlanned> record : listEvents(ExperimentsPlanned.class)) {
-            // The agent that takes over a fault samples its pairs from a trace of its own.
-            if (!record.event().required() && isDropped(record.getAgent())) {
-                continue;
-            }
+
             record.event()
                     .experiments()
                     .forEach(experiment ->
@@ -93,21 +90,18 @@ final class CoverageChecker {
     private void checkTraces(
             Collection<ExperimentResult> results, Optional<Recorded<CellStopped>> stop, Consumer<Finding> findings) {
         List<Recorded<TracesPlanned>> plans = listEvents(TracesPlanned.class).stream()
-                .filter(plan -> !isDropped(plan.getAgent()) && followsEveryDrop(plan))
+                .filter(plan -> !isDropped(plan.getAgent()))
                 .toList();
         List<Recorded<WorkflowTraced>> traces = listEvents(WorkflowTraced.class);
-        Set<Integer> planningAgents = plans.stream().map(Recorded::getAgent).collect(Collectors.toSet());
-        for (int agent = 0; agent < run.agentCount(); agent++) {
-            if (!planningAgents.contains(agent) && !isDropped(agent)) {
-                findings.accept(describeOmission("Agent %s planned no trace.".formatted(agent), stop));
-            }
+        if (plans.isEmpty()) {
+            findings.accept(describeOmission("No trace was planned.", stop));
         }
         for (Recorded<TracesPlanned> plan : plans) {
             for (Experiment base : plan.event().bases()) {
                 if (traces.stream()
                         .noneMatch(trace -> trace.getAgent() == plan.getAgent()
                                 && trace.event().trace().base().equals(base))) {
-                    checkMissingTrace(plan.getAgent(), base, results, stop).ifPresent(findings);
+                    checkMissingTrace(base, results, stop).ifPresent(findings);
                 }
             }
         }
@@ -115,8 +109,8 @@ final class CoverageChecker {
 
     /** A fault whose undisturbed runs gave no trace only costs its pairs, which the certificate states. */
     private Optional<Finding> checkMissingTrace(
-            int agent, Experiment base, Collection<ExperimentResult> results, Optional<Recorded<CellStopped>> stop) {
-        String message = "Agent %s lacks a trace. %s".formatted(agent, base.describeExperiment());
+            Experiment base, Collection<ExperimentResult> results, Optional<Recorded<CellStopped>> stop) {
+        String message = "A trace is missing. " + base.describeExperiment();
         Recorded<TraceFailed> failure = listEvents(TraceFailed.class).stream()
                 .filter(record -> record.event().base().equals(base))
                 .findFirst()
@@ -146,15 +140,6 @@ final class CoverageChecker {
         listEvents(WorkflowTraced.class)
                 .forEach(trace -> bases.remove(trace.event().trace().base()));
         return bases.size();
-    }
-
-    /** An earlier plan lacks the experiments that its agent took over. */
-    private boolean followsEveryDrop(Recorded<TracesPlanned> plan) {
-        List<AgentDropped> knownDrops = drops.stream()
-                .filter(drop -> drop.getAgent() == plan.getAgent() && drop.id().compareTo(plan.id()) < 0)
-                .map(Recorded::event)
-                .toList();
-        return drops.stream().map(Recorded::event).allMatch(knownDrops::contains);
     }
 
     private static Finding describeMiss(ExperimentResult result, Optional<Recorded<CellStopped>> stop) {

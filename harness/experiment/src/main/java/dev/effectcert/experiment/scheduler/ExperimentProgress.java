@@ -1,4 +1,4 @@
-package dev.effectcert.experiment.cell;
+package dev.effectcert.experiment.scheduler;
 
-/** The counts of an agent's experiments, for display. */
+/** The counts of a run's experiments, for display. */
 public record ExperimentProgress(int traceCount, int finishedCount, int plannedCount, int retryCount, int cellCount) {}

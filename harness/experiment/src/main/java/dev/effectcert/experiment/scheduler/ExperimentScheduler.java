@@ -1,0 +1,195 @@
+package dev.effectcert.experiment.scheduler;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Trace;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Holds the one plan of a run's experiments, on its first agent, and hands jobs to whichever agent has an idle cell: traces, the
+ * experiments that follow from each, and retries. Thread-safe.
+ */
+public final class ExperimentScheduler implements JobSource {
+    /** It has hosts of the main deployment, so the run never continues without it. */
+    public static final int AGENT = 0;
+
+    private static final int MAX_TRACE_ATTEMPTS = 3;
+    private static final int MAX_REQUIRED_ATTEMPTS = 6;
+    private static final int MAX_OPTIONAL_ATTEMPTS = 2;
+    // A record must fit a batch of the witness.
+    private static final int EXPERIMENTS_PER_RECORD = 32;
+    private static final Reply FINISHED = new Reply(List.of(), 0, true);
+
+    private final ExperimentSelector selector;
+    private final Consumer<Event> recorder;
+    private final JobQueue queue = new JobQueue();
+    private final Map<Job, JobState> states = new LinkedHashMap<>();
+    private final Set<Job> unfinishedJobs = new HashSet<>();
+    private final Map<Integer, Exchange> lastExchanges = new HashMap<>();
+    private final Set<Integer> droppedAgents = new HashSet<>();
+    private final Set<Experiment> tracedBases = new HashSet<>();
+    private boolean hasPlan;
+    private int retryCount;
+
+    private record Exchange(long sequence, Reply reply) {}
+
+    private static final class JobState {
+        static final int NO_AGENT = -1;
+
+        boolean isRequired;
+        int attemptCount;
+        /** The agent of the running or last attempt, unless the job is queued. */
+        int agent = NO_AGENT;
+    }
+
+    /** {@code recorder} records the plan, so that the judge sees any experiment that is missing. */
+    public ExperimentScheduler(RunDescription run, Consumer<Event> recorder) {
+        selector = new ExperimentSelector(run);
+        this.recorder = recorder;
+    }
+
+    public synchronized void planRun() {
+        List<Experiment> bases = selector.listBases();
+        if (!bases.isEmpty()) {
+            recorder.accept(new TracesPlanned(bases));
+        }
+        bases.forEach(base -> planJob(new Job(base, true), /* isRequired= */ true));
+        planExperiments(selector.listInitialExperiments(), /* isRequired= */ true);
+        hasPlan = true;
+    }
+
+    /** Ends the other agents' wait for a plan, if {@link #planRun} has not been called. */
+    public synchronized void skipPlanning() {
+        hasPlan = true;
+    }
+
+    @Override
+    public synchronized Reply exchangeJobs(Request request) {
+        if (droppedAgents.contains(request.agent())) {
+            return FINISHED;
+        }
+        Exchange last = lastExchanges.get(request.agent());
+        if (last != null && last.sequence() >= request.sequence()) {
+            return last.reply();
+        }
+        request.results().forEach(this::acceptResult);
+        List<Job> jobs = Stream.generate(queue::pollJob)
+                .limit(request.idleCellCount())
+                .flatMap(Optional::stream)
+                .toList();
+        for (Job job : jobs) {
+            JobState state = Objects.requireNonNull(states.get(job));
+            state.agent = request.agent();
+            state.attemptCount++;
+        }
+        Reply reply = new Reply(jobs, queue.countJobs(), hasPlan && unfinishedJobs.isEmpty());
+        lastExchanges.put(request.agent(), new Exchange(request.sequence(), reply));
+        return reply;
+    }
+
+    /** Queues the running jobs of {@code agent} again, and also its finished experiments, whose cells will have no quiet window. */
+    public synchronized void dropAgent(int agent) {
+        droppedAgents.add(agent);
+        states.forEach((job, state) -> {
+            if (state.agent == agent && (!job.traced() || !tracedBases.contains(job.experiment()))) {
+                state.attemptCount = 0;
+                queueJob(job, state);
+            }
+        });
+    }
+
+    public synchronized ExperimentProgress getProgress(int cellCount) {
+        int plannedCount = countExperiments(states.keySet());
+        return new ExperimentProgress(
+                tracedBases.size(),
+                plannedCount - countExperiments(unfinishedJobs),
+                plannedCount,
+                retryCount,
+                cellCount);
+    }
+
+    private static int countExperiments(Set<Job> jobs) {
+        return (int) jobs.stream().filter(job -> !job.traced()).count();
+    }
+
+    private void acceptResult(JobResult result) {
+        Job job = result.job();
+        if (!result.duration().isZero()) {
+            queue.addDuration(job, result.duration());
+        } else if (unfinishedJobs.contains(job)) {
+            return;
+        }
+        // The runs of a trace that have a fault are attempts too, so a correction can name an experiment that was not
+        // planned.
+        JobState state = states.computeIfAbsent(job, _ -> new JobState());
+        unfinishedJobs.remove(job);
+        if (result.trace() != null) {
+            planFromTrace(result.trace(), state.agent);
+        } else if (state.attemptCount < getAttemptLimit(result, state.isRequired)) {
+            retryCount++;
+            queueJob(job, state);
+        }
+    }
+
+    private static int getAttemptLimit(JobResult result, boolean isRequired) {
+        if (result.job().traced()) {
+            return MAX_TRACE_ATTEMPTS;
+        }
+        if (!result.status().needsRetry()) {
+            return 1;
+        }
+        if (result.status() == Status.LAB_NOISE || result.status() == Status.UNFINISHED || isRequired) {
+            return MAX_REQUIRED_ATTEMPTS;
+        }
+        // A pair whose second point does not occur after its first fault would miss it again.
+        return result.status() == Status.POINT_NOT_REACHED ? 1 : MAX_OPTIONAL_ATTEMPTS;
+    }
+
+    private void planFromTrace(Trace trace, int tracingAgent) {
+        tracedBases.add(trace.base());
+        // The judge counts only the traces that this agent has planned from.
+        if (tracingAgent != AGENT) {
+            recorder.accept(new WorkflowTraced(trace));
+        }
+        planExperiments(selector.listRequired(trace), /* isRequired= */ true);
+        planExperiments(selector.listOptional(trace), /* isRequired= */ false);
+    }
+
+    private void planExperiments(List<Experiment> experiments, boolean isRequired) {
+        experiments.stream()
+                .gather(Gatherers.windowFixed(EXPERIMENTS_PER_RECORD))
+                .forEach(part -> recorder.accept(new ExperimentsPlanned(part, isRequired)));
+        experiments.forEach(experiment -> planJob(new Job(experiment, false), isRequired));
+    }
+
+    private void planJob(Job job, boolean isRequired) {
+        JobState state = states.get(job);
+        if (state == null) {
+            state = new JobState();
+            states.put(job, state);
+            queueJob(job, state);
+        }
+        state.isRequired |= isRequired;
+    }
+
+    private void queueJob(Job job, JobState state) {
+        state.agent = JobState.NO_AGENT;
+        unfinishedJobs.add(job);
+        queue.addJob(job);
+    }
+}

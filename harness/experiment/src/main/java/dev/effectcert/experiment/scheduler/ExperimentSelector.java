@@ -1,0 +1,54 @@
+package dev.effectcert.experiment.scheduler;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.experiment.Enumerator;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Trace;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Says which experiments a run has. Every method is a pure function. */
+record ExperimentSelector(RunDescription run) {
+    /** Lists the required experiments that need no trace. */
+    List<Experiment> listInitialExperiments() {
+        return run.replay() == null ? List.of() : List.of(run.replay());
+    }
+
+    List<Experiment> listBases() {
+        return run.replay() == null
+                ? Enumerator.listBases(run.manifest(), getSettings().pairsPerFault())
+                : List.of();
+    }
+
+    List<Experiment> listRequired(Trace trace) {
+        return selectSample(Enumerator.listRequired(run.manifest(), trace));
+    }
+
+    List<Experiment> listOptional(Trace trace) {
+        return selectSample(Enumerator.listOptional(
+                run.manifest(), trace, run.seed(), getSettings().pairsPerFault()));
+    }
+
+    private List<Experiment> selectSample(List<Experiment> experiments) {
+        Predicate<String> filter = Pattern.compile(
+                        Objects.requireNonNullElse(getSettings().filter(), ""))
+                .asPredicate();
+        return experiments.stream()
+                .filter(experiment -> filter.test(experiment.describeExperiment()) && isSampled(experiment))
+                .toList();
+    }
+
+    private boolean isSampled(Experiment experiment) {
+        return new SplittableRandom(run.seed() + HexFormat.fromHexDigitsToLong(experiment.computeId())).nextInt(100)
+                < getSettings().samplePercent();
+    }
+
+    private Profile.Experiments getSettings() {
+        return run.profile().findExperiments().orElseThrow();
+    }
+}

@@ -1,0 +1,88 @@
+package dev.effectcert.experiment.scheduler;
+
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The jobs that wait for a cell. Traces come first, since experiments follow from them. Then comes one experiment of each
+ * kind, which measures the kind and shows most defects early. Then come the kinds that took longest, so that no long job
+ * runs alone at the end. Kinds of equal rank take turns, which spreads process starts. Not thread-safe.
+ */
+final class JobQueue {
+    private final Map<Kind, Group> groups = new LinkedHashMap<>();
+    private final LongSummaryStatistics durationsMs = new LongSummaryStatistics();
+
+    /** Experiments that differ only in their points take about equally long. */
+    private record Kind(
+            boolean traced,
+            WorkflowShape workflow,
+            Precondition precondition,
+            List<ActionKind> actions,
+            List<Release> releases) {}
+
+    private static final class Group {
+        final Deque<Job> jobs = new ArrayDeque<>();
+        final LongSummaryStatistics durationsMs = new LongSummaryStatistics();
+        int removedCount;
+
+        double computeRemainingShare() {
+            return (double) jobs.size() / (jobs.size() + removedCount);
+        }
+    }
+
+    void addJob(Job job) {
+        getGroup(job).jobs.add(job);
+    }
+
+    Optional<Job> pollJob() {
+        return groups.values().stream()
+                .filter(group -> !group.jobs.isEmpty())
+                .max(Comparator.comparing((Group group) -> group.jobs.getFirst().traced())
+                        .thenComparing(group -> group.removedCount == 0)
+                        .thenComparingLong(this::rankDuration)
+                        .thenComparingDouble(Group::computeRemainingShare))
+                .map(group -> {
+                    group.removedCount++;
+                    return group.jobs.remove();
+                });
+    }
+
+    void addDuration(Job job, Duration duration) {
+        durationsMs.accept(duration.toMillis());
+        getGroup(job).durationsMs.accept(duration.toMillis());
+    }
+
+    int countJobs() {
+        return groups.values().stream().mapToInt(group -> group.jobs.size()).sum();
+    }
+
+    /** Returns the group's mean duration as a multiple of the overall mean, and at least 1. */
+    private long rankDuration(Group group) {
+        return Math.max(1, Math.round(group.durationsMs.getAverage() / durationsMs.getAverage()));
+    }
+
+    private Group getGroup(Job job) {
+        Experiment experiment = job.experiment();
+        return groups.computeIfAbsent(
+                new Kind(
+                        job.traced(),
+                        experiment.workflow(),
+                        experiment.precondition(),
+                        experiment.injections().stream().map(Injection::action).toList(),
+                        experiment.injections().stream().map(Injection::release).toList()),
+                _ -> new Group());
+    }
+}

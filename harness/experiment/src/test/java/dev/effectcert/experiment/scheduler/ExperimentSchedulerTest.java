@@ -1,0 +1,223 @@
+package dev.effectcert.experiment.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Enumerator;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExperimentSchedulerTest {
+    private static final Manifest MANIFEST = Manifests.load(Path.of("../../engines/reference/engine.yaml"));
+    private static final List<Point> POINTS = List.of(
+            new Point(Point.Kind.REPLY, 0, "CLAIM ?", Point.Filter.ANY),
+            Point.atStep(Point.Kind.GATE, 1),
+            Point.atStep(Point.Kind.EFFECT, 1));
+    private static final Profile THOROUGH = Profiles.load(Profiles.THOROUGH);
+
+    /** Agents with a few cells each, which finish their jobs in a seeded order and send every request twice. */
+    private static final class ScriptedRun {
+        final Map<Experiment, Boolean> isRequiredByExperiment = new HashMap<>();
+        final List<Experiment> tracedBases = new ArrayList<>();
+        final Map<Integer, List<Experiment>> attemptsByAgent = new TreeMap<>();
+        final Map<Integer, List<Job>> runningJobsByAgent = new HashMap<>();
+        final ExperimentScheduler scheduler;
+        final Random random = new Random(1);
+        Status status = Status.LANDED;
+        IntFunction<List<Point>> pointsOfAgent = _ -> POINTS;
+        boolean isTraceable = true;
+        long sequence;
+
+        ScriptedRun(Profile profile, @Nullable Experiment replay) {
+            scheduler = new ExperimentScheduler(
+                    new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 3, 1, 1, replay, null),
+                    event -> {
+                        if (event instanceof ExperimentsPlanned planned) {
+                            planned.experiments()
+                                    .forEach(experiment -> isRequiredByExperiment.merge(
+                                            experiment, planned.required(), Boolean::logicalOr));
+                        }
+                    });
+            scheduler.planRun();
+        }
+
+        /** Returns the attempts of {@code agents}. */
+        List<Experiment> finishRun(int... agents) {
+            while (!advanceAgent(agents[random.nextInt(agents.length)], List.of())) {}
+            return IntStream.of(agents)
+                    .mapToObj(this::listAttempts)
+                    .flatMap(List::stream)
+                    .toList();
+        }
+
+        boolean advanceAgent(int agent, List<JobResult> corrections) {
+            List<JobResult> results = new ArrayList<>(corrections);
+            runningJobsByAgent.getOrDefault(agent, List.of()).forEach(job -> results.add(runJob(agent, job)));
+            JobSource.Request request = new JobSource.Request(agent, sequence++, results, 1 + random.nextInt(3));
+            JobSource.Reply reply = scheduler.exchangeJobs(request);
+            assertThat(scheduler.exchangeJobs(request)).isEqualTo(reply);
+            runningJobsByAgent.put(agent, reply.jobs());
+            return reply.finished();
+        }
+
+        List<Experiment> listAttempts(int agent) {
+            return attemptsByAgent.computeIfAbsent(agent, _ -> new ArrayList<>());
+        }
+
+        private JobResult runJob(int agent, Job job) {
+            Experiment experiment = job.experiment();
+            Duration duration = Duration.ofSeconds(isSlow(experiment) ? 100 : 1);
+            if (job.traced()) {
+                tracedBases.add(experiment);
+                return new JobResult(
+                        job,
+                        status,
+                        isTraceable ? new Trace(experiment, pointsOfAgent.apply(agent), true, false) : null,
+                        duration);
+            }
+            assertThat(isRequiredByExperiment.get(experiment))
+                    .as("the record of the plan")
+                    .isNotNull();
+            listAttempts(agent).add(experiment);
+            return new JobResult(job, status, null, duration);
+        }
+    }
+
+    private final ScriptedRun run = new ScriptedRun(THOROUGH, null);
+
+    @Test
+    void shouldRunSameExperimentsOnAnyNumberOfAgentsInAnyOrder() {
+        List<Experiment> expected = listExpectedExperiments();
+
+        assertThat(expected)
+                .doesNotHaveDuplicates()
+                .anyMatch(experiment -> experiment.injections().size() == 2);
+        assertThat(run.finishRun(0, 1, 2)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(run.attemptsByAgent.values()).hasSize(3).allMatch(share -> share.size() > expected.size() / 10);
+        assertThat(run.tracedBases).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shouldRunEveryFaultAtPointThatOnlyOneAgentWouldTrace() {
+        run.pointsOfAgent = agent -> List.of(new Point(Point.Kind.REPLY, 0, "CLAIM " + agent, Point.Filter.ANY));
+        run.advanceAgent(2, List.of());
+        Trace trace = new Trace(
+                run.runningJobsByAgent.get(2).getFirst().experiment(), run.pointsOfAgent.apply(2), true, false);
+
+        assertThat(run.finishRun(0, 1, 2))
+                .containsAll(Enumerator.listRequired(MANIFEST, trace))
+                .anyMatch(experiment -> experiment.describeExperiment().contains("CLAIM 2"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "LANDED, 1, 1",
+        "INAPPLICABLE, 1, 1",
+        "POINT_NOT_REACHED, 6, 1",
+        "LAB_NOISE, 6, 6",
+        "ENGINE_NOISE, 6, 2",
+        "ACTION_NOT_APPLIED, 6, 2"
+    })
+    void shouldRetryByStatus(Status status, long requiredAttemptCount, long optionalAttemptCount) {
+        run.status = status;
+
+        Map<Experiment, Long> attemptCounts =
+                run.finishRun(0, 1).stream().collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+
+        assertThat(run.isRequiredByExperiment)
+                .containsValues(true, false)
+                .allSatisfy((experiment, isRequired) -> assertThat(attemptCounts.get(experiment))
+                        .isEqualTo(isRequired ? requiredAttemptCount : optionalAttemptCount));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50, 5000})
+    void shouldRepeatExactlyTheJobsOfDroppedAgent(int exchangeCount) {
+        IntStream.range(0, exchangeCount).forEach(index -> run.advanceAgent((index + 1) % 3, List.of()));
+
+        run.scheduler.dropAgent(1);
+
+        assertThat(run.advanceAgent(1, List.of())).isTrue();
+        assertThat(run.finishRun(0, 2)).containsExactlyInAnyOrderElementsOf(listExpectedExperiments());
+    }
+
+    @Test
+    void shouldRetryExperimentThatLaterRecordDiscards() {
+        Experiment experiment = run.finishRun(0).getFirst();
+        JobResult correction = new JobResult(new Job(experiment, false), Status.LAB_NOISE, null, Duration.ZERO);
+
+        assertThat(run.advanceAgent(1, List.of(correction, correction))).isFalse();
+        assertThat(run.finishRun(1)).containsExactly(experiment);
+    }
+
+    @Test
+    void shouldRunSlowKindsBeforeTheOthers() {
+        List<Experiment> attempts = run.finishRun(0);
+
+        assertThat(attempts).anyMatch(ExperimentSchedulerTest::isSlow);
+        assertThat(attempts.subList(attempts.size() - 30, attempts.size())).noneMatch(ExperimentSchedulerTest::isSlow);
+    }
+
+    @Test
+    void shouldRetryFailedTracesAndPlanNothingFromThem() {
+        run.isTraceable = false;
+        Set<Experiment> initialExperiments = Set.copyOf(run.isRequiredByExperiment.keySet());
+
+        assertThat(run.finishRun(0)).hasSameElementsAs(initialExperiments);
+        assertThat(run.tracedBases).isNotEmpty().allMatch(base -> Collections.frequency(run.tracedBases, base) == 3);
+    }
+
+    @Test
+    void shouldReplayOneExperimentWithoutTracing() {
+        Experiment experiment = run.finishRun(0).getLast();
+        ScriptedRun replay = new ScriptedRun(THOROUGH, experiment);
+
+        assertThat(replay.finishRun(0)).containsExactly(experiment);
+        assertThat(replay.tracedBases).isEmpty();
+    }
+
+    @Test
+    void shouldRunOnlyExperimentsThatMatchFilter() {
+        Profile profile = Profiles.parseYaml("test", "experiments: {filter: '3-step.*pause the host'}");
+
+        assertThat(new ScriptedRun(profile, null).finishRun(0))
+                .isNotEmpty()
+                .allSatisfy(experiment ->
+                        assertThat(experiment.describeExperiment()).contains("3-step", "pause the host"));
+    }
+
+    private static List<Experiment> listExpectedExperiments() {
+        return new ScriptedRun(THOROUGH, null).finishRun(0);
+    }
+
+    private static boolean isSlow(Experiment experiment) {
+        return experiment.injections().stream().anyMatch(injection -> injection.action() == ActionKind.STOP_HOST);
+    }
+}
