@@ -177,7 +177,8 @@ public enum Reason {
     UNDETERMINED_REPEAT(
             UNOBSERVABLE,
             "A step ran again, and the evidence shows neither a lost execution nor that there was none.",
-            "Remove the doubt that the finding names: lengthen a lease whose renewals were late, and declare as takeoverTimeout the lease less its renewal interval."),
+            "Treat it as a defect until the engine's logs show why the owner lost the step: longer timeouts would only hide one."
+                    + " Check that takeoverTimeout is at most the lease less its renewal interval."),
     LOW_DETECTION_POWER(
             UNOBSERVABLE,
             "More than 5% of the synthetic duplicates of one kind would have passed.",

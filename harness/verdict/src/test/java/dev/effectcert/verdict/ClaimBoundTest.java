@@ -119,7 +119,7 @@ class ClaimBoundTest {
         var script = scriptStep()
                 .injectFault(PAUSE, A, 5, 3000)
                 .sendEffect(B, "second", 2100)
-                .sendEffect(A, "first", 3710);
+                .sendEffect(A, "first", namedMs + 10);
         nameWorkflow(showIdsInControls(script), A, namedMs, 0).assertRepeat(expected);
     }
 }

@@ -20,6 +20,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.protocol.Json;
@@ -34,13 +35,22 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Held messages, reset and closed connections, and refused attempts. */
 class ExperimentLossesTest {
-    private static StepScript scriptConnectionOwnership() {
+    private static StepScript scriptStepOfConnection() {
         Manifest lease = Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT);
         ObjectNode fields = Json.MAPPER.valueToTree(lease);
         return History.create(Json.MAPPER.convertValue(fields.put("ownership", "connection"), Manifest.class))
-                .scriptLoadStep()
-                .sendEffect(A, "first", 10)
-                .sendEffect(B, "second", 2100);
+                .scriptLoadStep();
+    }
+
+    private static StepScript scriptConnectionOwnership() {
+        return scriptStepOfConnection().sendEffect(A, "first", 10).sendEffect(B, "second", 2100);
+    }
+
+    private static StepScript rerunAtGate(StepScript script, Sender successor, long rerunMs, long openingMs) {
+        return script.holdAtGate(A, "first", 5, openingMs)
+                .sendEffect(A, "first", openingMs + 1)
+                .holdAtGate(successor, "second", rerunMs, 3000)
+                .sendEffect(successor, "second", 3010);
     }
 
     private static StepScript refuseAttempt(StepScript script, String execution, long timeMs) {
@@ -142,6 +152,56 @@ class ExperimentLossesTest {
     void shouldExplainARepeatByAResetWhileTheStepWasInFlight(int connectionCount, long resetMs, Reason expected) {
         scriptRepeat(50)
                 .addEvent(resetMs, new ConnectionsReset(A, connectionCount, 0))
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 600, 3000, UNJUSTIFIED_REPEAT",
+        "0, 600, 550, AVOIDABLE_REPEAT",
+        "0, 2100, 3000, AVOIDABLE_REPEAT",
+        "1, 600, 3000, AVOIDABLE_REPEAT"
+    })
+    void shouldFailAHostThatRestartsItsRunningStepAfterAReset(
+            int successorHost, long rerunMs, long openingMs, Reason expected) {
+        rerunAtGate(scriptStep(), new Sender(successorHost, 1), rerunMs, openingMs)
+                .addEvent(500, new ConnectionsReset(A, 1, 0))
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldLetAHostClaimItsRunningStepAgainUnderConnectionOwnership() {
+        var script = rerunAtGate(scriptStepOfConnection(), A, 600, 3000).addEvent(500, new ConnectionsReset(A, 1, 0));
+        assertThat(script.getRepeat().reason()).isEqualTo(EXPLAINED_REPEAT);
+    }
+
+    /** A restarted service may have lost the claim. */
+    @ParameterizedTest
+    @CsvSource({"600, UNJUSTIFIED_REPEAT", "900, AVOIDABLE_REPEAT"})
+    void shouldFailAHostThatRestartsItsRunningStepWhileTheServicesAreDown(long rerunMs, Reason expected) {
+        rerunAtGate(scriptStep(), A, rerunMs, 3000)
+                .crashServices(500, 850)
+                .addEvent(700, new ServiceStarting("store"))
+                .assertRepeat(expected);
+    }
+
+    /** The owner waits for its driver to reconnect. Without the held message, nothing shows that it had a claim. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 4, 2100, EXPLAINED_REPEAT",
+        "0, -50, 2100, UNDETERMINED_REPEAT",
+        "2, 4, 2100, UNDETERMINED_REPEAT",
+        "0, 4, 700, UNJUSTIFIED_REPEAT"
+    })
+    void shouldExplainALateOwnerOnlyIfItsMessageWasInterceptedWhileTheStepWasClaimable(
+            int heldHost, long holdMs, long successorMs, Reason expected) {
+        scriptStep()
+                .holdRequest(new Sender(heldHost, 1), 0, false, holdMs, holdMs + 20)
+                .injectFault(PAUSE, A, 5, 3000)
+                .sendEffect(B, "second", successorMs)
+                .completeWorkflow(2200)
+                .crashServices(2900, 9000)
+                .sendEffect(A, "first", 11_000)
                 .assertRepeat(expected);
     }
 

@@ -150,7 +150,8 @@ class RepeatClassifierTest {
                 .sendEffect(C, "third", 4200)
                 .sendEffect(A, "first", 9010);
         assertThat(script.listFindings(SINGLE_EFFECT).getFirst().message())
-                .contains("effect 1 from host 0 (incarnation 1) and effect 2 from host 1")
+                .contains(
+                        "effect 1 from host 0 (incarnation 1), effect 2 from host 1 (incarnation 1) and effect 3 from host 2")
                 .endsWith(
                         "in scenario slow-step, because host 0 (incarnation 1) lost its lease through a pause of 8980 ms, and host 1 (incarnation 1) lost the step through its exit.");
     }

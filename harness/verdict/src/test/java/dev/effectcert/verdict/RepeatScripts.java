@@ -8,7 +8,7 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.time.Duration;
 
-/** Effectively-once steps. Less their tolerance, the takeover timeout is 1960 ms and the ack timeout 980 ms.
+/** Effectively-once steps. Less its tolerance, the takeover timeout is 1960 ms. The ack timeout is 1000 ms.
  * The stall threshold is 500 ms. */
 final class RepeatScripts {
     private RepeatScripts() {}

@@ -58,6 +58,19 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"4410, EXPLAINED_REPEAT", "7000, UNJUSTIFIED_REPEAT"})
+    void shouldLetOnePauseEndASecondExecutionOfItsHostOnlyIfThatShowsAtOnce(long secondMs, Reason expected) {
+        addLongPoll(scriptStep(), A, -500, 4400)
+                .holdAtGate(A, "first", 10, 9000)
+                .injectFault(PAUSE, A, 20, 4400)
+                .holdAtGate(A, "second", secondMs, 13_000)
+                .sendEffect(A, "first", 9010)
+                .sendEffect(B, "third", 12_000)
+                .sendEffect(A, "second", 13_010)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"50, UNDETERMINED_REPEAT", "-2000, UNJUSTIFIED_REPEAT"})
     void shouldSuspectAnAgedHostLeaseDuringAPauseOnlyByAnOpenLongPoll(long pollEndMs, Reason expected) {
         addLongPoll(scriptStep(), A, -3000, pollEndMs)
@@ -166,6 +179,17 @@ class SimulatedCounterexamplesTest {
                 .sendEffect(A, "first", 3010)
                 .completeWorkflow(3100)
                 .sendEffect(B, "second", rerunMs)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3500, EXPLAINED_REPEAT", "3501, UNDETERMINED_REPEAT"})
+    void shouldExpectADisplacedOwnerWithinTheStallThresholdOfItsRelease(long sendMs, Reason expected) {
+        scriptStep()
+                .injectFault(PAUSE, A, 5, 3000)
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .sendEffect(A, "first", sendMs)
                 .assertRepeat(expected);
     }
 

@@ -32,6 +32,8 @@ import java.util.stream.Collectors;
 
 /** Decides whether a step's repeats are forbidden, unjustified, explained or undetermined. Thread-safe. */
 public final class RepeatClassifier {
+    private static final int MAX_NAMED_EFFECTS = 16;
+
     private final RunHistory history;
     private final EngineTimeouts timeouts;
     private final EngineTraits traits;
@@ -169,9 +171,20 @@ public final class RepeatClassifier {
         List<RecordId> records = new ArrayList<>();
         effects.forEach(effect -> records.add(effect.id()));
         records.addAll(2, context);
-        String predicate = "was witnessed as " + effects.size() + " distinct deliveries or executions, effect 1 from "
-                + Messages.formatSender(effects.getFirst().event().sender()) + " and effect 2 from "
-                + Messages.formatSender(effects.get(1).event().sender()) + ", " + circumstance;
+        String predicate = "was witnessed as " + effects.size() + " distinct deliveries or executions, "
+                + formatEffects(effects) + ", " + circumstance;
         return Finding.createForStep(reason, step.getStep(), predicate, records);
+    }
+
+    private static String formatEffects(List<Recorded<Attempt>> effects) {
+        List<String> clauses = new ArrayList<>();
+        for (int index = 0; index < Math.min(effects.size(), MAX_NAMED_EFFECTS); index++) {
+            clauses.add("effect " + (index + 1) + " from "
+                    + Messages.formatSender(effects.get(index).event().sender()));
+        }
+        String last = effects.size() > MAX_NAMED_EFFECTS
+                ? (effects.size() - MAX_NAMED_EFFECTS) + " more"
+                : clauses.removeLast();
+        return String.join(", ", clauses) + " and " + last;
     }
 }

@@ -79,6 +79,10 @@ public record Disturbance(
             this.template = template;
         }
 
+        public boolean isHeldMessage() {
+            return this == MESSAGE_HOLD || this == POLL_HOLD || this == LINK_HOLD;
+        }
+
         /** Returns whether this kind can only raise doubt, and never explains a repeat. */
         public boolean isNoise() {
             return NOISE.contains(this);

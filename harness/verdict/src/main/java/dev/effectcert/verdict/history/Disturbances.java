@@ -106,11 +106,13 @@ public final class Disturbances {
 
     private void addFault(
             Fault fault, Recorded<FaultStarted> start, Recorded<FaultLanded> landing, RunLog log, Plan plan) {
-        // Replies are discarded for the settle time from the first, and healing comes only at the end of the scenario.
-        long limitNs = fault.kind() == Fault.Kind.LOST_REPLY || fault.kind() == Fault.Kind.RESET
-                ? landing.timeNs() + plan.getSettleTime().toNanos()
-                : TimeRange.INFINITY_NS;
-        TimeRange period = new TimeRange(start.timeNs(), Math.min(limitNs, log.getFaultEndNs(fault)));
+        TimeRange period = new TimeRange(start.timeNs(), log.getFaultEndNs(fault))
+                .intersectRange(
+                        // These wait for a reply, and then discard replies for the settle time.
+                        fault.kind() == Fault.Kind.LOST_REPLY || fault.kind() == Fault.Kind.RESET
+                                ? new TimeRange(landing.timeNs(), landing.timeNs())
+                                        .addMargin(plan.getSettleTime().toNanos())
+                                : TimeRange.UNBOUNDED);
         List<RecordId> records = log.getRecordsByFault().getOrDefault(fault.id(), List.of()).stream()
                 .map(EvidenceRecord::id)
                 .toList();

@@ -20,8 +20,18 @@ final class BrokenLinkRule implements LossRule {
                         Kind.PEER_EXIT_BESIDE_SERVICE)
                 .filter(cause ->
                         handover.claimNs() <= cause.period().maxNs() || mayUseBrokenConnection(handover, cause))
-                .map(cause ->
-                        handover.createLoss(getType(handover), cause.period().minNs(), cause));
+                .map(cause -> handover.createLoss(getType(handover), findLossNs(handover, cause), cause));
+    }
+
+    /** An owner has no cause to start a step again while it runs that step under its lease, which it may cease to renew. */
+    static long findLossNs(Handover handover, Disturbance cause) {
+        long breakNs = cause.period().minNs();
+        if (!handover.isRerunByOwner() || handover.timeouts().hasConnectionOwnership()) {
+            return breakNs;
+        }
+        long takeoverNs = handover.timeouts().takeoverNs();
+        long expiryNs = Math.max(handover.claimNs() + takeoverNs, breakNs + takeoverNs / 2);
+        return Math.clamp(handover.owner().gateOpeningNs(), breakNs, expiryNs);
     }
 
     static Loss.Type getType(Handover handover) {

@@ -9,6 +9,10 @@ public enum Certainty {
     /** Noise counts too, and each uncertain time has its more favorable value. */
     POSSIBLE;
 
+    Certainty getOpposite() {
+        return this == POSSIBLE ? PROVEN : POSSIBLE;
+    }
+
     /** Selects from the bounds of a time before which no loss counts. */
     long selectStartNs(TimeRange bounds) {
         return this == POSSIBLE ? bounds.minNs() : bounds.maxNs();

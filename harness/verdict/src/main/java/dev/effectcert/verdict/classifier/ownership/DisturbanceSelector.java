@@ -130,8 +130,8 @@ final class DisturbanceSelector {
         TimeRange period = disturbance.period();
         TimeRange start = new TimeRange(period.minNs(), period.minNs() + disturbance.doubtNs());
         TimeRange end = new TimeRange(period.maxNs(), period.maxNs());
-        // This kind rules claims out, so only its proven part may count.
-        Certainty bounds = disturbance.kind() == Kind.SERVICES_DOWN ? Certainty.PROVEN : certainty;
+        // This kind rules claims out, so its longer bounds are the less favorable ones.
+        Certainty bounds = disturbance.kind() == Kind.SERVICES_DOWN ? certainty.getOpposite() : certainty;
         return new Disturbance(
                 disturbance.kind(),
                 disturbance.sender(),

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record EngineTimeouts(
         long takeoverNs, long ackNs, long stepNs, long recoveryNs, long stallNs, boolean hasConnectionOwnership) {
-    /** An engine's timers round, and its clocks drift, so a timeout may end early by 1 part in this many. */
+    /** A store's timers round, and its clock drifts, so a lease or a step may time out early by 1 part in this many. */
     private static final long TOLERANCE_DIVISOR = 50;
 
     public static EngineTimeouts fromPlan(Plan plan) {
         Timings timings = plan.getManifest().timings();
         return new EngineTimeouts(
                 applyTolerance(timings.takeoverTimeout()),
-                applyTolerance(timings.ackTimeout()),
+                timings.ackTimeout().toNanos(),
                 applyTolerance(timings.stepTimeout()),
                 timings.recoveryDeadline().toNanos(),
                 plan.getStallThreshold().toNanos(),

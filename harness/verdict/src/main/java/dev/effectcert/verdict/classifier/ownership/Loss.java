@@ -43,6 +43,11 @@ public record Loss(Type type, Sender executor, long timeNs, long nextClaimNs, Di
         return new Loss(type, executor, timeNs, Math.max(timeNs, claimNs), cause);
     }
 
+    /** Returns whether one period of disturbance cost one process both executions. */
+    boolean overlapsLoss(Loss earlier) {
+        return executor.equals(earlier.executor) && cause.period().overlapsRange(earlier.cause.period());
+    }
+
     boolean isUsedUpBy(Loss earlier) {
         return type.isSingleUse()
                 && type.equals(earlier.type)

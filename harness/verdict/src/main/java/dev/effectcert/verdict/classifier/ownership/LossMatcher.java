@@ -140,8 +140,7 @@ public final class LossMatcher {
         long idleNs = owner.measureIdleNs(owner.completionNs());
         if (certainty == Certainty.PROVEN) {
             // An outbox may trail the completion, but it keeps the order of the steps.
-            boolean wasOvertaken = builder.followsDependent(owner.start()) && !owner.isDisturbed(owner.completionNs());
-            return idleNs <= (wasOvertaken ? 0 : timeouts.stallNs());
+            return idleNs <= (builder.followsDependent(owner.start()) ? 0 : timeouts.stallNs());
         }
         // An owner whose completion write took effect after all has no successor that could be slow.
         return idleNs
@@ -181,17 +180,22 @@ public final class LossMatcher {
                         .flatMap(rule -> rule.streamLosses(handover))
                         .filter(loss ->
                                 loss.timeNs() <= limitNs && losses.stream().noneMatch(loss::isUsedUpBy))
-                        .filter(loss -> !handover.needsProof() || followsPromptly(owner, loss))
+                        .filter(loss -> showsInTime(handover, loss))
                         .toList();
     }
 
-    /** A displaced owner goes on once it can. One that shows much later may have claimed the step after the loss. */
-    private boolean followsPromptly(Ownership owner, Loss loss) {
-        // An owner that kept its lease has no backlog from a hold.
-        long limitNs = loss.type().isAvoidable() ? timeouts.stallNs() : timeouts.getSettlementNs() / 2;
+    /** A displaced owner goes on once it can. One that shows later may have claimed the step after the loss. */
+    private boolean showsInTime(Handover handover, Loss loss) {
+        Ownership owner = handover.owner();
+        // An experiment holds only messages of its workflow, so this owner was at work on the step.
+        boolean wasIntercepted = owner.interceptionTimesNs().stream()
+                .anyMatch(timeNs -> handover.claimNs() < timeNs && timeNs < loss.timeNs());
+        boolean mayBeSlow = !handover.needsProof() && losses.stream().noneMatch(loss::overlapsLoss);
         return owner.attemptTimesNs().isEmpty()
+                || wasIntercepted
+                || mayBeSlow
                 || owner.measureIdleNs(
                                 Math.max(loss.timeNs(), loss.cause().period().maxNs()))
-                        <= (owner.isInferred() ? timeouts.recoveryNs() : limitNs);
+                        <= (owner.isInferred() ? timeouts.recoveryNs() : timeouts.stallNs());
     }
 }

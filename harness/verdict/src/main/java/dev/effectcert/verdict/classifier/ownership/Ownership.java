@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * What the evidence shows of one executor's ownership of a step. Times are on the clock of {@code agent}.
  *
  * @param start the execution's first record or, if it left none, the record that shows the step abandoned
+ * @param gateOpeningNs the execution was still in the step's body at this time
  * @param earliestClaimNs the executor cannot have had the step before this
  * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
  *     id; otherwise infinity
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began
  * @param attemptTimesNs ascending; empty for an abandoned step
+ * @param interceptionTimesNs when an experiment began to hold a message of the executor
  * @param disturbances all that touched the executor, its agent, the services or the execution's attempts
  * @param longPolls those of the executor from {@code earliestClaimNs} to {@code startNs}
  */
@@ -31,6 +33,7 @@ record Ownership(
         int agent,
         Recorded<?> start,
         long startNs,
+        long gateOpeningNs,
         long earliestClaimNs,
         long workflowLeaseNs,
         OptionalLong dependencyNs,
@@ -39,6 +42,7 @@ record Ownership(
         long completionNs,
         long dependentNs,
         List<Long> attemptTimesNs,
+        List<Long> interceptionTimesNs,
         List<Disturbance> disturbances,
         List<Disturbance> longPolls) {
     /** The facts that keep an executor from being served by its store. */
@@ -64,11 +68,6 @@ record Ownership(
     /** Returns whether the store could grant a step at {@code timeNs} without any further request of the executor. */
     boolean isPolling(long timeNs) {
         return longPolls.stream().anyMatch(poll -> poll.period().containsTime(timeNs));
-    }
-
-    boolean isDisturbed(long timeNs) {
-        return disturbances.stream()
-                .anyMatch(disturbance -> disturbance.period().containsTime(timeNs));
     }
 
     Stream<Disturbance> streamDisturbances(Kind... kinds) {

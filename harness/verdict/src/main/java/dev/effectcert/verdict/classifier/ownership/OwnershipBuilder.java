@@ -3,6 +3,7 @@ package dev.effectcert.verdict.classifier.ownership;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -175,6 +176,10 @@ final class OwnershipBuilder {
                 .mapToLong(Recorded::timeNs)
                 .min();
         List<Disturbance> disturbances = selector.selectDisturbances(executor, agent, claimNs, attempts);
+        List<Long> interceptionTimesNs = disturbances.stream()
+                .filter(hold -> hold.kind().isHeldMessage())
+                .map(hold -> hold.period().minNs())
+                .toList();
         boolean continuesWorkflow = dependencyNs.orElse(TimeRange.INFINITY_NS) <= claimNs;
         disturbances.removeIf(hold ->
                 belongsToAnotherStep(hold, claimNs, continuesWorkflow) || precedesClaim(hold, executor, startNs));
@@ -184,6 +189,17 @@ final class OwnershipBuilder {
                 agent,
                 start,
                 startNs,
+                attempts.stream()
+                        .limit(1)
+                        .flatMap(attempt -> step
+                                .findEvent(
+                                        GateOpened.class,
+                                        opening -> opening.executionId()
+                                                .equals(attempt.event().executionId()))
+                                .stream())
+                        .mapToLong(opening -> selectStartNs(opening, agent))
+                        .findFirst()
+                        .orElse(-TimeRange.INFINITY_NS),
                 namesWorkflows ? Math.max(claimNs, findClaimBoundNs(namedNs, startNs, disturbances)) : claimNs,
                 step.getDependencyAttempts().stream()
                                 .allMatch(attempt -> attempt.event().sender().equals(executor))
@@ -198,6 +214,7 @@ final class OwnershipBuilder {
                         .map(attempt -> selectStartNs(attempt, agent))
                         .sorted()
                         .toList(),
+                interceptionTimesNs,
                 disturbances,
                 history.links().listLongPolls(executor, claimNs, startNs));
     }

@@ -25,7 +25,9 @@ final class ServiceCrashRule implements LossRule {
                 .map(down -> down.period().maxNs())
                 .findFirst();
         // Any other successor needs a claim, which no service grants before its restart.
-        long earliestNs = handover.isRerunByOwner() ? period.minNs() : restartNs.orElse(period.minNs());
+        long grantNs = restartNs.orElse(period.minNs());
+        long earliestNs =
+                handover.isRerunByOwner() ? Math.min(grantNs, BrokenLinkRule.findLossNs(handover, outage)) : grantNs;
         boolean wasInFlight = handover.claimNs() < restartNs.orElse(period.maxNs())
                 || BrokenLinkRule.mayUseBrokenConnection(handover, outage);
         Stream<Loss> crash = Stream.of(handover.createLoss(BrokenLinkRule.getType(handover), earliestNs, outage))
