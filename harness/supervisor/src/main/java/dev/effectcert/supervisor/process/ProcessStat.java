@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,8 +31,8 @@ record ProcessStat(
     static final String EXITED_STATES = "ZX";
     static final String STOPPED_OR_EXITED_STATES = "Tt" + EXITED_STATES;
 
-    static List<ProcessStat> listProcesses() {
-        return readEntries(new File("/proc"));
+    static Set<Integer> listPids() {
+        return streamIds(new File("/proc")).map(Integer::valueOf).collect(Collectors.toSet());
     }
 
     static Optional<ProcessStat> findProcess(int pid) {
@@ -79,10 +81,14 @@ record ProcessStat(
                         .isPresent();
     }
 
-    private static List<ProcessStat> readEntries(File directory) {
+    private static Stream<String> streamIds(File directory) {
         return Stream.ofNullable(directory.list())
                 .flatMap(Arrays::stream)
-                .filter(name -> Character.isDigit(name.charAt(0)))
+                .filter(name -> Character.isDigit(name.charAt(0)));
+    }
+
+    private static List<ProcessStat> readEntries(File directory) {
+        return streamIds(directory)
                 .flatMap(name -> readFile(directory.toPath().resolve(name, "stat")).stream())
                 .map(ProcessStat::parseLine)
                 .toList();

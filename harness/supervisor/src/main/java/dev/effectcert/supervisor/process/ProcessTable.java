@@ -1,5 +1,6 @@
 package dev.effectcert.supervisor.process;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,8 +13,12 @@ public final class ProcessTable {
     /** An orphan is adopted by init, by a subreaper among this JVM's ancestors, or by a sandbox's init. */
     private static final Set<Integer> ADOPTER_PIDS = findAdopterPids();
 
-    private static List<ProcessStat> lastScan = List.of();
-    private static long lastScanStartNs = System.nanoTime();
+    private static final long OWN_START_TIME = ProcessStat.findProcess(
+                    Math.toIntExact(ProcessHandle.current().pid()))
+            .orElseThrow()
+            .startTime();
+    private static final ProcessScanner SCANNER =
+            new ProcessScanner(ProcessStat::listPids, ProcessStat::findProcess, System::nanoTime);
 
     private ProcessTable() {}
 
@@ -57,24 +62,16 @@ public final class ProcessTable {
         }
         return processes.stream()
                 .filter(process -> pids.contains(process.pid()))
+                .sorted(Comparator.comparingInt(ProcessStat::pid))
+                .flatMap(process -> ProcessStat.findProcess(process.pid()).filter(process::isSameProcess).stream())
                 .toList();
     }
 
     /** Returns the processes that are no older than this JVM, from a scan that began after {@code requestNs}. */
     private static synchronized List<ProcessStat> scanProcesses(long requestNs) {
-        if (lastScanStartNs - requestNs <= 0) {
-            lastScanStartNs = System.nanoTime();
-            List<ProcessStat> processes = ProcessStat.listProcesses();
-            long ownStartTime = processes.stream()
-                    .filter(process -> process.pid() == ProcessHandle.current().pid())
-                    .findFirst()
-                    .orElseThrow()
-                    .startTime();
-            lastScan = processes.stream()
-                    .filter(process -> process.startTime() >= ownStartTime)
-                    .toList();
-        }
-        return lastScan;
+        return SCANNER.scanProcesses(requestNs).stream()
+                .filter(process -> process.startTime() >= OWN_START_TIME)
+                .toList();
     }
 
     private static Set<Integer> findAdopterPids() {

@@ -201,7 +201,8 @@ class ProcessGroupTest {
     }
 
     private static String readLiveStates(List<Integer> pids) {
-        return ProcessStat.listProcesses().stream()
+        return ProcessStat.listPids().stream()
+                .flatMap(pid -> ProcessStat.findProcess(pid).stream())
                 .filter(process ->
                         pids.contains(process.pid()) && ProcessStat.EXITED_STATES.indexOf(process.state()) < 0)
                 .map(process -> String.valueOf(process.state()))
