@@ -24,9 +24,20 @@ final class HealthCheckSchedule {
         return Duration.ofNanos(2 * minLatencyNs > minIntervalNs ? 2 * minIntervalNs : minIntervalNs);
     }
 
-    /** Returns false if another check would only queue behind the pending ones. */
-    synchronized boolean tryStartCheck() {
-        if (pendingCount > 1 + minLatencyNs / getInterval().toNanos()) {
+    /** Returns the time until the next check of a host that has sent nothing for {@code silence}. */
+    synchronized Duration computeDelay(Duration silence) {
+        return isProvenAlive(silence) ? getInterval().minus(silence) : getInterval();
+    }
+
+    /** Any traffic replaces a check, unless the endpoint is so slow that the next response could then come too late. */
+    private synchronized boolean isProvenAlive(Duration silence) {
+        return minLatencyNs > 0 && minLatencyNs < minIntervalNs / 10 && silence.toNanos() < minIntervalNs;
+    }
+
+    /** Returns false if a check is unnecessary, or would only queue behind the pending ones. */
+    synchronized boolean tryStartCheck(Duration silence) {
+        if (isProvenAlive(silence)
+                || pendingCount > 1 + minLatencyNs / getInterval().toNanos()) {
             return false;
         }
         pendingCount++;

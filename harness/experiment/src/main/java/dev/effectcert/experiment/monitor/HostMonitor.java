@@ -53,8 +53,8 @@ public final class HostMonitor {
         stalls.startDetection(sender);
         HealthCheckSchedule schedule = new HealthCheckSchedule(stallThreshold);
         tasks.startTask(() -> {
-            while (!incarnation.awaitExit(schedule.getInterval())) {
-                if (schedule.tryStartCheck()) {
+            while (!incarnation.awaitExit(schedule.computeDelay(stalls.measureSilence()))) {
+                if (schedule.tryStartCheck(stalls.measureSilence())) {
                     tasks.startTask(() -> checkHealth(sender, schedule));
                 }
             }

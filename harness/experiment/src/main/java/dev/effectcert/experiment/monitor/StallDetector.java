@@ -30,6 +30,11 @@ final class StallDetector {
         }
     }
 
+    /** Returns how long the host has sent nothing, since the last recorded stall. */
+    synchronized Duration measureSilence() {
+        return Duration.ofNanos(recorder.getTimeNs() - intervalStartNs);
+    }
+
     synchronized void recordCurrentStall() {
         long durationNs = recorder.getTimeNs() - intervalStartNs;
         if (readySender != null && durationNs > thresholdNs) {

@@ -60,7 +60,8 @@ class StallDetectorTest {
                 detector.noteTraffic(SENDER);
                 schedule.endCheck();
             }
-            if (recorder.timeNs % schedule.getInterval().toNanos() == 0 && schedule.tryStartCheck()) {
+            if (recorder.timeNs % schedule.getInterval().toNanos() == 0
+                    && schedule.tryStartCheck(Duration.ofSeconds(1))) {
                 responseTimesNs.add(recorder.timeNs + latencyNs);
             }
         }
@@ -73,9 +74,9 @@ class StallDetectorTest {
     void shouldNotAccumulateChecksOfAPausedHost() {
         schedule.noteLatency(1);
 
-        assertThat(schedule.tryStartCheck()).isTrue();
-        assertThat(schedule.tryStartCheck()).isTrue();
-        assertThat(schedule.tryStartCheck()).isFalse();
+        assertThat(schedule.tryStartCheck(Duration.ofSeconds(1))).isTrue();
+        assertThat(schedule.tryStartCheck(Duration.ofSeconds(1))).isTrue();
+        assertThat(schedule.tryStartCheck(Duration.ofSeconds(1))).isFalse();
     }
 
     private void sendTraffic(Sender sender, long timeNs) {
