@@ -329,6 +329,19 @@
                 <outputDirectory>${project.build.directory}/lib</outputDirectory>
               </configuration>
             </execution>
+            <execution>
+              <id>unpack-rocksdb</id>
+              <phase>none</phase>
+              <goals>
+                <goal>unpack-dependencies</goal>
+              </goals>
+              <configuration>
+                <includeArtifactIds>rocksdbjni</includeArtifactIds>
+                <includes>librocksdbjni-linux64.so</includes>
+                <overWriteReleases>true</overWriteReleases>
+                <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              </configuration>
+            </execution>
           </executions>
         </plugin>
         <plugin>
