@@ -79,7 +79,8 @@ final class PhaseDriver {
         enterPhase(phase);
         Duration stallTimeout = computeStallTimeout();
         List<Progress.Counts> lastCounts = List.of();
-        long lastChangeNs = System.nanoTime();
+        long startNs = System.nanoTime();
+        long lastChangeNs = startNs;
         while (true) {
             List<Progress> progress = pollAgents();
             reporter.reportPhase(phase, progress, null);
@@ -97,7 +98,8 @@ final class PhaseDriver {
                 lastChangeNs = System.nanoTime();
             }
             checkTimeout(measureSince(lastChangeNs), stallTimeout, "no agent made progress in phase " + phase);
-            Thread.sleep(POLL_INTERVAL);
+            // Many phases of a replay are empty.
+            Thread.sleep(Collections.min(List.of(measureSince(startNs), POLL_INTERVAL)));
         }
     }
 

@@ -34,7 +34,7 @@ final class ReplaySummary {
         boolean isSameBuild = verdict.buildDigest().equals(originalBuildDigest);
         if (!isSameBuild && verdict.getResult(Requirement.SINGLE_EFFECT).reason() == Reason.EXPERIMENT_NOT_LANDED) {
             text.append(
-                    "If this build no longer sends the request of that point, test it with run --profile thorough.\n");
+                    "The fault was not injected into this build, so the replay neither confirms nor refutes a fix. A fix often removes the request at which the fault was injected: confirm it with run --profile thorough.\n");
         }
         return text.append("%s build, %s. Report: %s\n"
                         .formatted(
