@@ -82,7 +82,12 @@ class SimulatedCounterexamplesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2100, UNDETERMINED_REPEAT", "1000, UNJUSTIFIED_REPEAT"})
+    @CsvSource({
+        "2100, UNDETERMINED_REPEAT",
+        "4900, UNDETERMINED_REPEAT",
+        "5000, UNJUSTIFIED_REPEAT",
+        "1000, UNJUSTIFIED_REPEAT"
+    })
     void shouldNotRuleOutThatALongPollsGrantWasAnsweredLate(long successorMs, Reason expected) {
         addLongPoll(scriptStep(), A, -100, 3000)
                 .sendEffect(B, "second", successorMs)

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Counts the engine's effects and attempts. The judging thread owns it. */
 final class EffectCounter {
@@ -25,9 +24,7 @@ final class EffectCounter {
     /** Starts from one attempt for each delivered step, which {@link #addStep} corrects where there are more. */
     EffectCounter(RunHistory history) {
         this.history = history;
-        effectCount = IntStream.range(0, history.plan().getStepCount())
-                .filter(history.steps()::isDelivered)
-                .count();
+        effectCount = history.steps().countDeliveredSteps(0, history.plan().getStepCount());
         attemptCount = effectCount;
     }
 
@@ -75,9 +72,8 @@ final class EffectCounter {
                 .max()
                 .orElse(0);
         long deliveredCount = load.stream()
-                .flatMapToInt(RunHistory::streamSteps)
-                .filter(history.steps()::isDelivered)
-                .count();
+                .mapToLong(workflow -> history.steps().countDeliveredSteps(workflow.firstStep(), workflow.stepCount()))
+                .sum();
         return durationNs > 0 ? TimeUnit.SECONDS.toNanos(deliveredCount) / durationNs : 0;
     }
 }

@@ -36,7 +36,8 @@ record NoLostEffectChecker(RunHistory history, MissingEffectClassifier missingEf
             } else if (history.log().findCompletion(workflow).isEmpty()) {
                 findings.accept(describeUnfinished(workflow, submission.get().id(), timeouts.get(workflow.index())));
             } else {
-                RunHistory.streamSteps(workflow)
+                history.steps()
+                        .streamUndeliveredSteps(workflow)
                         .forEach(step -> missingEffects.classifyStep(step).ifPresent(findings));
             }
         }
@@ -60,10 +61,7 @@ record NoLostEffectChecker(RunHistory history, MissingEffectClassifier missingEf
 
     private Finding describeUnfinished(
             PlannedWorkflow workflow, RecordId submission, @Nullable Recorded<WorkflowTimedOut> timeout) {
-        int step = RunHistory.streamSteps(workflow)
-                .filter(candidate -> !history.steps().isDelivered(candidate))
-                .findFirst()
-                .orElse(workflow.firstStep());
+        int step = history.steps().streamUndeliveredSteps(workflow).findFirst().orElse(workflow.firstStep());
         String predicate = "is in workflow " + workflow.index() + ", which was never reported complete";
         return timeout == null
                 ? Finding.createForStep(Reason.WORKFLOW_UNFINISHED, step, predicate, List.of(submission))

@@ -3,9 +3,12 @@ package dev.effectcert.verdict.history;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.text.Messages;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,10 +86,43 @@ public record Disturbance(
             return this == MESSAGE_HOLD || this == POLL_HOLD || this == LINK_HOLD;
         }
 
+        /** Returns whether this kind is a fact that keeps an executor from being served by its store. */
+        public boolean isHold() {
+            return isHeldMessage()
+                    || this == PAUSE
+                    || this == LINK_PARTITION
+                    || this == CLAIM_HOLD
+                    || this == SLOW_STORE;
+        }
+
+        public boolean delaysStore() {
+            return isHold() || isNoise() || this == SERVICE_OUTAGE;
+        }
+
         /** Returns whether this kind can only raise doubt, and never explains a repeat. */
         public boolean isNoise() {
             return NOISE.contains(this);
         }
+    }
+
+    public long getStartNs() {
+        return period.minNs();
+    }
+
+    public long getEndNs() {
+        return period.maxNs();
+    }
+
+    public static List<TimeRange> mergePeriods(Stream<Disturbance> disturbances) {
+        return TimeRange.mergeRanges(disturbances.map(Disturbance::period).toList());
+    }
+
+    /** Returns the one of {@code causes} that covers the most of {@code range}. */
+    public static Disturbance findMainCause(List<Disturbance> causes, TimeRange range) {
+        return Collections.max(
+                causes,
+                Comparator.comparingLong(
+                        cause -> range.intersectRange(cause.period).getLengthNs()));
     }
 
     /** Returns a noun phrase, such as "a pause of 3000 ms". */

@@ -32,7 +32,7 @@ public record RunHistory(
         StepSample sample = new StepSample(plan, run.seed());
         ClaimBounds claimBounds = new ClaimBounds(plan);
         StreamSummary streams = StreamSummary.scanStreams(source, steps, sample, claimBounds);
-        steps.indexCollisions();
+        steps.indexSteps();
         RunLog log = new RunLog(streams.getRunRecords());
         Clocks clocks = new Clocks(log.listEvents(ClockMarker.class));
         Disturbances disturbances = new Disturbances(plan, log);

@@ -79,8 +79,9 @@ public final class StepRecords {
 
     private static List<EvidenceRecord> listRecords(
             Int2ObjectMap<List<EvidenceRecord>> recordsByStep, IntStream steps) {
-        return Recorded.sortDistinct(
-                steps.mapToObj(recordsByStep::get).flatMap(List::stream).toList());
+        List<EvidenceRecord> records = new ArrayList<>();
+        steps.forEach(step -> records.addAll(recordsByStep.get(step)));
+        return Recorded.sortDistinct(records);
     }
 
     /** Two copies of one attempt that differ are a defect of the harness, and would otherwise be judged as a repeat. */
@@ -163,13 +164,19 @@ public final class StepRecords {
     }
 
     public <E extends Event> List<Recorded<E>> listEvents(Class<E> type) {
-        return Recorded.selectEvents(records, type);
+        // Nearly every step of the load has attempts alone, and each checker asks for other events.
+        return type != Attempt.class && attempts.size() == records.size()
+                ? List.of()
+                : Recorded.selectEvents(records, type);
     }
 
     public <E extends Event> Optional<Recorded<E>> findEvent(Class<E> type, Predicate<E> condition) {
-        return listEvents(type).stream()
-                .filter(record -> condition.test(record.event()))
-                .findFirst();
+        for (Recorded<E> record : listEvents(type)) {
+            if (condition.test(record.event())) {
+                return Optional.of(record);
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns the last record before which the executor of {@code dispatch} cannot have begun its claim. */

@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -58,6 +59,7 @@ public final class StepTable {
     private final IdIndex deliveryIndex = new IdIndex(new LongArrayList(), new LongOpenHashSet());
 
     private final BitSet stepsWithAlteredPayload = new BitSet();
+    private final BitSet undeliveredSteps = new BitSet();
     private final Plan plan;
 
     StepTable(Plan plan) {
@@ -67,6 +69,16 @@ public final class StepTable {
     public boolean isDelivered(int step) {
         Page page = pages.get(step / PAGE_SIZE);
         return page != null && page.deliveryIds[step % PAGE_SIZE] != 0;
+    }
+
+    public IntStream streamUndeliveredSteps(PlannedWorkflow workflow) {
+        BitSet steps = undeliveredSteps.get(workflow.firstStep(), workflow.firstStep() + workflow.stepCount());
+        return steps.isEmpty() ? IntStream.empty() : steps.stream().map(index -> workflow.firstStep() + index);
+    }
+
+    public int countDeliveredSteps(int firstStep, int stepCount) {
+        return stepCount
+                - undeliveredSteps.get(firstStep, firstStep + stepCount).cardinality();
     }
 
     /** Returns whether an attempt of {@code step} has another payload than the plan's. */
@@ -118,7 +130,11 @@ public final class StepTable {
     }
 
     /** Must be called once, after the last record and before any query. */
-    void indexCollisions() {
+    void indexSteps() {
+        IntStream.range(0, plan.getStepCount())
+                .parallel()
+                .filter(step -> !isDelivered(step))
+                .forEachOrdered(undeliveredSteps::set);
         Stream.of(IdKind.values()).forEach(this::findCollisions);
     }
 

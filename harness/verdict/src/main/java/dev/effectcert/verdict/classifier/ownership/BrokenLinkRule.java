@@ -2,46 +2,55 @@ package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.Disturbance.Kind;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A connection of the executor to a service or a peer was reset or closed while the step was in flight. */
+/** A connection of the executor to a service or a peer broke, or a service crashed, while the step was in flight. */
 final class BrokenLinkRule implements LossRule {
     private static final Loss.Type TYPE = Loss.Type.createSingleUse("the step");
 
     @Override
     public Stream<Loss> streamLosses(Handover handover) {
-        return handover.owner()
-                .streamDisturbances(
-                        Kind.BROKEN_LINK,
-                        Kind.CLOSED_LINK,
-                        Kind.CLOSED_HOLD,
-                        Kind.PEER_EXIT,
-                        Kind.UNFRAMED_CLOSED_LINK,
-                        Kind.PEER_EXIT_BESIDE_SERVICE)
-                .filter(cause ->
-                        handover.claimNs() <= cause.period().maxNs() || mayUseBrokenConnection(handover, cause))
-                .map(cause -> handover.createLoss(getType(handover), findLossNs(handover, cause), cause));
+        return handover.owner().disturbances().stream().flatMap(cause -> switch (cause.kind()) {
+            case BROKEN_LINK, CLOSED_LINK, CLOSED_HOLD, PEER_EXIT, UNFRAMED_CLOSED_LINK, PEER_EXIT_BESIDE_SERVICE ->
+                streamBreak(handover, cause, cause.getEndNs(), findRerunNs(handover, cause));
+            case SERVICE_OUTAGE -> streamOutageLosses(handover, cause);
+            default -> Stream.empty();
+        });
+    }
+
+    private static Stream<Loss> streamOutageLosses(Handover handover, Disturbance outage) {
+        Optional<Long> restartNs = handover.owner()
+                .streamDisturbances(Kind.SERVICES_DOWN)
+                .filter(down -> down.records().equals(outage.records()))
+                .map(Disturbance::getEndNs)
+                .findFirst();
+        // Any other successor needs a claim, which no service grants before its restart.
+        long grantNs = restartNs.orElse(outage.getStartNs());
+        long lossNs = handover.isRerunByOwner() ? Math.min(grantNs, findRerunNs(handover, outage)) : grantNs;
+        Stream<Loss> failedWrite = handover.owner().attemptTimesNs().stream()
+                .filter(outage.period()::containsTime)
+                .limit(1)
+                .map(sentNs -> handover.createLoss(CompletionWriteRule.TYPE, Math.max(sentNs, lossNs), outage));
+        return Stream.concat(
+                streamBreak(handover, outage, restartNs.orElse(outage.getEndNs()) - 1, lossNs), failedWrite);
+    }
+
+    /** A later claim than {@code lastClaimNs} leaves only doubt: a pool may hand out a connection that has just broken. */
+    private static Stream<Loss> streamBreak(Handover handover, Disturbance cause, long lastClaimNs, long lossNs) {
+        EngineTimeouts timeouts = handover.timeouts();
+        boolean wasInFlight = handover.claimNs() <= lastClaimNs
+                || (!handover.needsProof()
+                        && handover.findCommitPeriod().minNs() <= cause.getEndNs() + timeouts.stallNs());
+        Loss.Type type = timeouts.hasConnectionOwnership() ? TYPE : TYPE.toAvoidable();
+        return wasInFlight ? Stream.of(handover.createLoss(type, lossNs, cause)) : Stream.empty();
     }
 
     /** An owner has no cause to start a step again while it runs that step under its lease, which it may cease to renew. */
-    static long findLossNs(Handover handover, Disturbance cause) {
-        long breakNs = cause.period().minNs();
-        if (!handover.isRerunByOwner() || handover.timeouts().hasConnectionOwnership()) {
-            return breakNs;
-        }
-        long takeoverNs = handover.timeouts().takeoverNs();
-        long expiryNs = Math.max(handover.claimNs() + takeoverNs, breakNs + takeoverNs / 2);
-        return Math.clamp(handover.owner().gateOpeningNs(), breakNs, expiryNs);
-    }
-
-    static Loss.Type getType(Handover handover) {
-        return handover.timeouts().hasConnectionOwnership() ? TYPE : TYPE.toAvoidable();
-    }
-
-    /** A pool may hand out a connection that broke a moment before the claim. */
-    static boolean mayUseBrokenConnection(Handover handover, Disturbance cause) {
-        return !handover.needsProof()
-                && handover.findCommitPeriod().minNs()
-                        <= cause.period().maxNs() + handover.timeouts().stallNs();
+    private static long findRerunNs(Handover handover, Disturbance cause) {
+        long breakNs = cause.getStartNs();
+        return handover.isRerunByOwner() && !handover.timeouts().hasConnectionOwnership()
+                ? Math.clamp(handover.owner().gateOpeningNs(), breakNs, handover.findLeaseExpiryNs(cause))
+                : breakNs;
     }
 }

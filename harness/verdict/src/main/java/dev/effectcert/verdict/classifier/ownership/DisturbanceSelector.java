@@ -12,7 +12,6 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.history.TimeRange;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +26,6 @@ final class DisturbanceSelector {
     private final Certainty certainty;
     private final List<Disturbance> claims;
     private final Map<RecordId, Disturbance> anomalies;
-    private final Map<Integer, Long> lastRecordNsByAgent = new HashMap<>();
 
     DisturbanceSelector(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
         this.history = history;
@@ -41,9 +39,7 @@ final class DisturbanceSelector {
 
     /** Returns a new list, without what ended too long before {@code claimNs} to have aged a lease. */
     List<Disturbance> selectDisturbances(Sender executor, int agent, long claimNs, List<Recorded<Attempt>> attempts) {
-        TimeRange window = new TimeRange(
-                claimNs - timeouts.getSettlementNs(),
-                lastRecordNsByAgent.computeIfAbsent(agent, this::findLastRecordNs));
+        TimeRange window = new TimeRange(claimNs - timeouts.getSettlementNs(), findLastRecordNs(agent));
         List<Disturbance> selected = new ArrayList<>();
         Consumer<Disturbance> selector = disturbance -> {
             if (disturbance.sender() == null || executor.equals(disturbance.sender())) {
@@ -101,13 +97,14 @@ final class DisturbanceSelector {
 
     /** Nothing after the step's last attempt can precede one of its executions. */
     private long findLastRecordNs(int agent) {
-        return step.getAttempts().stream()
-                .map(attempt -> history.clocks().convertTime(attempt, agent).maxNs())
-                .max(Long::compare)
-                .or(() -> history.findCompletionOfStep(step.getStep())
-                        .map(completion ->
-                                history.clocks().convertTime(completion, agent).maxNs()))
-                .orElse(TimeRange.INFINITY_NS);
+        List<? extends Recorded<?>> ends = step.getAttempts().isEmpty()
+                ? history.findCompletionOfStep(step.getStep()).stream().toList()
+                : step.getAttempts();
+        long lastNs = -TimeRange.INFINITY_NS;
+        for (Recorded<?> end : ends) {
+            lastNs = Math.max(lastNs, history.clocks().convertTime(end, agent).maxNs());
+        }
+        return lastNs;
     }
 
     private Stream<Disturbance> streamPeerExits(Sender executor) {
@@ -120,8 +117,7 @@ final class DisturbanceSelector {
                         manifest.services().isEmpty() ? Kind.PEER_EXIT : Kind.PEER_EXIT_BESIDE_SERVICE,
                         null,
                         exit.agent(),
-                        new TimeRange(
-                                exit.period().minNs(), exit.period().minNs() + exit.doubtNs() + timeouts.stallNs()),
+                        new TimeRange(exit.getStartNs(), exit.getStartNs() + exit.doubtNs() + timeouts.stallNs()),
                         exit.records(),
                         exit.doubtNs()));
     }

@@ -33,9 +33,9 @@ final class ExitRule implements LossRule {
     private static long findEarliestExitNs(Handover handover, Disturbance exit) {
         long latestExitNs = Math.min(
                 handover.owner().exitNs(),
-                exit.period().minNs() + handover.timeouts().stallNs());
+                exit.getStartNs() + handover.timeouts().stallNs());
         return handover.owner().attemptTimesNs().stream()
                 .filter(timeNs -> timeNs <= latestExitNs)
-                .reduce(exit.period().minNs(), Math::max);
+                .reduce(exit.getStartNs(), Math::max);
     }
 }

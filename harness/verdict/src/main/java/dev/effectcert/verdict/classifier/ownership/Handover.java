@@ -8,13 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The question that each {@link LossRule} answers: could {@code owner} have lost the step to {@code successor}?
  *
+ * @param continuesWorkflow whether {@code owner} may have kept the workflow's lease from the previous step
  * @param claimNs the earliest claim of {@code owner}, given its predecessors' losses
  * @param deadlineNs when the first of the later executions began
  * @param successor null if the step was abandoned
  */
 record Handover(
         Ownership owner,
-        boolean hasPredecessor,
+        boolean continuesWorkflow,
         long claimNs,
         long deadlineNs,
         @Nullable Sender successor,
@@ -23,11 +24,6 @@ record Handover(
     /** Returns whether the owner itself ran the step again, for which it needs no claim. */
     boolean isRerunByOwner() {
         return owner.executor().equals(successor);
-    }
-
-    /** Returns whether the owner was the first to send the previous step, and so may have kept the workflow's lease. */
-    boolean continuesWorkflow() {
-        return !hasPredecessor && owner.dependencyNs().orElse(TimeRange.INFINITY_NS) <= owner.earliestClaimNs();
     }
 
     boolean needsProof() {
@@ -40,6 +36,11 @@ record Handover(
                 ? claimNs
                 : Math.max(claimNs, owner.attemptTimesNs().getFirst());
         return new TimeRange(startNs, owner.findHealthyPeriodEndNs(timeouts.stallNs()));
+    }
+
+    /** Returns when a lease ends that {@code cause} keeps from being renewed. An owner renews it before half is used. */
+    long findLeaseExpiryNs(Disturbance cause) {
+        return Math.max(claimNs + timeouts.takeoverNs(), cause.getStartNs() + timeouts.takeoverNs() / 2);
     }
 
     /** Creates a loss at {@code timeNs}, or at the claim if that is later. */

@@ -3,10 +3,7 @@ package dev.effectcert.verdict.classifier.ownership;
 import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.Disturbance.Kind;
 import dev.effectcert.verdict.history.TimeRange;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Holds and noise together fill enough of one {@code takeoverTimeout} that a renewal may have come too late. */
@@ -15,31 +12,26 @@ final class LeaseDoubtRule implements LossRule {
 
     @Override
     public Stream<Loss> streamLosses(Handover handover) {
-        if (!handover.timeouts().hasTakeover()) {
+        if (handover.needsProof() || !handover.timeouts().hasTakeover()) {
             return Stream.empty();
         }
         Ownership owner = handover.owner();
         long takeoverNs = handover.timeouts().takeoverNs();
-        List<Disturbance> causes = Stream.concat(
-                        owner.streamHoldsAndNoise(), owner.streamDisturbances(Kind.SERVICE_OUTAGE))
-                .toList();
-        // The proxy cannot tell a long poll that waits for work from one whose grant is answered late.
+        // A long poll that waits for work looks like one whose grant is answered late. The successor would soon follow.
+        TimeRange unseen = new TimeRange(handover.claimNs(), owner.startNs());
         Stream<Disturbance> lateGrants = owner.longPolls().stream()
-                .map(poll -> poll.withPeriod(
-                        poll.period().intersectRange(new TimeRange(handover.claimNs(), owner.startNs()))))
+                .filter(_ -> handover.deadlineNs() <= owner.startNs() + takeoverNs)
+                .map(poll -> poll.withPeriod(poll.period().intersectRange(unseen)))
                 .filter(poll -> poll.period().getLengthNs() >= takeoverNs / 2);
-        List<Disturbance> measuredCauses = causes.stream()
-                .filter(cause -> cause.kind() != Kind.UNMEASURED_SERVICE)
+        List<Disturbance> delays =
+                Stream.concat(owner.streamStoreDelays(), lateGrants).toList();
+        List<Disturbance> measuredDelays = owner.streamStoreDelays()
+                .filter(delay -> delay.kind() != Kind.UNMEASURED_SERVICE)
                 .toList();
         // Each share is half of what an expiry needs, since the rest can pass in delays that are too short to record.
         return Stream.concat(
-                findExpiry(
-                        handover,
-                        Stream.concat(causes.stream(), lateGrants).toList(),
-                        handover.claimNs() + takeoverNs,
-                        takeoverNs / 4)
-                        .stream(),
-                findExpiry(handover, measuredCauses, findOwnClaimNs(handover), takeoverNs / 2).stream());
+                streamExpiry(handover, delays, handover.claimNs() + takeoverNs, takeoverNs / 4),
+                streamExpiry(handover, measuredDelays, findOwnClaimNs(handover), takeoverNs / 2));
     }
 
     /** An aged lease excuses no step that a displaced owner went on to: it needs a claim while the owner was running. */
@@ -48,41 +40,31 @@ final class LeaseDoubtRule implements LossRule {
         long claimNs = handover.claimNs();
         // A fault's start is recorded before it is applied.
         return owner.streamDisturbances(Kind.PAUSE)
-                .map(pause -> new TimeRange(
-                        pause.period().minNs() + handover.timeouts().stallNs(),
-                        pause.period().maxNs()))
-                .filter(pause -> pause.containsTime(claimNs) && !owner.isPolling(claimNs))
-                .mapToLong(pause -> Math.min(pause.maxNs(), owner.startNs()))
-                .reduce(Math.max(claimNs, owner.dependencyNs().orElse(claimNs)), Math::max);
+                .filter(pause ->
+                        pause.getStartNs() + handover.timeouts().stallNs() <= claimNs && !owner.isPolling(claimNs))
+                .mapToLong(pause -> Math.min(pause.getEndNs(), owner.startNs()))
+                .reduce(Math.max(claimNs, owner.dependencyNs()), Math::max);
     }
 
-    /** Finds the first time from {@code fromNs} on at which {@code causes} fill {@code requiredNs} of the last lease. */
-    private static Optional<Loss> findExpiry(
-            Handover handover, List<Disturbance> causes, long fromNs, long requiredNs) {
-        List<TimeRange> periods =
-                TimeRange.mergeRanges(causes.stream().map(Disturbance::period).toList());
+    /** Finds the first time from {@code fromNs} on at which {@code delays} fill {@code requiredNs} of the last lease. */
+    private static Stream<Loss> streamExpiry(
+            Handover handover, List<Disturbance> delays, long fromNs, long requiredNs) {
+        List<TimeRange> periods = Disturbance.mergePeriods(delays.stream());
         long timeNs = fromNs;
         // The filled time grows only during a period, and never faster than the clock.
         for (TimeRange period : periods) {
             timeNs = Math.max(timeNs, period.minNs());
-            while (true) {
+            do {
                 TimeRange lease = new TimeRange(timeNs - handover.timeouts().takeoverNs(), timeNs);
                 long missingNs = requiredNs - lease.measureOverlapNs(periods);
                 if (missingNs <= 0) {
-                    Disturbance mainCause = Collections.max(
-                            causes,
-                            Comparator.comparingLong(cause ->
-                                    lease.intersectRange(cause.period()).getLengthNs()));
                     Loss.Type type =
                             lease.minNs() < handover.claimNs() ? LeaseExpiryRule.AGED_TYPE : LeaseExpiryRule.TYPE;
-                    return Optional.of(handover.createLoss(type, timeNs, mainCause));
-                }
-                if (timeNs + missingNs > period.maxNs()) {
-                    break;
+                    return Stream.of(handover.createLoss(type, timeNs, Disturbance.findMainCause(delays, lease)));
                 }
                 timeNs += Math.max(missingNs, RESOLUTION_NS);
-            }
+            } while (timeNs <= period.maxNs() + RESOLUTION_NS);
         }
-        return Optional.empty();
+        return Stream.empty();
     }
 }

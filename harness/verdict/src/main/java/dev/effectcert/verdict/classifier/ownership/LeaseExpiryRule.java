@@ -8,44 +8,41 @@ import java.util.stream.Stream;
 /** One hold kept the executor from renewing its lease for all of {@code takeoverTimeout}, or until its successor began. */
 final class LeaseExpiryRule implements LossRule {
     static final Loss.Type TYPE = Loss.Type.createRecurring("its lease");
-
     /** A lease that covers the host or the workflow ages from the start of a hold, even before the claim. */
     static final Loss.Type AGED_TYPE = Loss.Type.createSingleUse("its lease");
 
     @Override
     public Stream<Loss> streamLosses(Handover handover) {
-        if (!handover.timeouts().hasLease()) {
-            return Stream.empty();
-        }
         long takeoverNs = handover.timeouts().takeoverNs();
-        return handover.owner()
+        Stream<Loss> expiries = handover.owner()
                 .streamHolds()
-                .filter(hold ->
-                        hold.period().maxNs() >= Math.min(hold.period().minNs() + takeoverNs, handover.deadlineNs()))
-                .filter(hold -> handover.claimNs() < hold.period().maxNs())
+                .filter(hold -> hold.getEndNs() >= Math.min(hold.getStartNs() + takeoverNs, handover.deadlineNs()))
+                .filter(hold -> handover.claimNs() < hold.getEndNs())
                 .map(hold -> createExpiry(handover, hold))
-                .filter(loss -> loss.timeNs() <= loss.cause().period().maxNs());
+                .filter(loss -> loss.timeNs() <= loss.cause().getEndNs());
+        // The writes of a workflow's owner succeed until another host notices the expiry, so it can lose a later step.
+        Stream<Loss> earlierExpiries = Stream.concat(
+                        handover.owner().streamHolds(), handover.owner().streamDisturbances(Kind.SERVICE_OUTAGE))
+                .filter(hold -> handover.continuesWorkflow() && hold.period().getLengthNs() >= takeoverNs)
+                .filter(hold -> handover.owner().workflowLeaseNs() < hold.getStartNs() + takeoverNs)
+                .filter(hold -> hold.getStartNs() + takeoverNs <= handover.claimNs())
+                .filter(hold -> handover.deadlineNs() <= hold.getEndNs() + takeoverNs)
+                .map(hold -> handover.createLoss(AGED_TYPE, handover.claimNs(), hold));
+        return handover.timeouts().hasLease() ? Stream.concat(expiries, earlierExpiries) : Stream.empty();
     }
 
     private static Loss createExpiry(Handover handover, Disturbance hold) {
         long takeoverNs = handover.timeouts().takeoverNs();
-        long claimNs = handover.claimNs();
-        TimeRange period = hold.period();
         // A host that is cut off gets a new step only when the fault ends.
         boolean blocksClaim =
                 (hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION) && !handover.continuesWorkflow();
-        long ownClaimNs =
-                Math.max(handover.owner().dependencyNs().orElse(claimNs), blocksClaim ? period.maxNs() : claimNs);
+        long ownClaimNs = Math.max(handover.owner().dependencyNs(), blocksClaim ? hold.getEndNs() : handover.claimNs());
         // An earlier hold can have postponed the last renewal by its own length.
-        long postponementNs = new TimeRange(period.minNs() - takeoverNs / 2, period.minNs())
-                .measureOverlapNs(TimeRange.mergeRanges(
-                        handover.owner().streamHolds().map(Disturbance::period).toList()));
-        long expiryNs =
-                Math.min(claimNs + takeoverNs, Math.max(period.minNs() + takeoverNs - postponementNs, ownClaimNs));
-        // A healthy owner renews its lease before half of it is used.
-        return handover.createLoss(
-                expiryNs < claimNs + takeoverNs ? AGED_TYPE : TYPE,
-                Math.max(expiryNs, period.minNs() + takeoverNs / 2),
-                hold);
+        long postponementNs = new TimeRange(hold.getStartNs() - takeoverNs / 2, hold.getStartNs())
+                .measureOverlapNs(Disturbance.mergePeriods(handover.owner().streamHolds()));
+        long agedExpiryNs = Math.max(hold.getStartNs() + takeoverNs - postponementNs, ownClaimNs);
+        return agedExpiryNs < handover.claimNs() + takeoverNs
+                ? handover.createLoss(AGED_TYPE, agedExpiryNs, hold)
+                : handover.createLoss(TYPE, handover.findLeaseExpiryNs(hold), hold);
     }
 }

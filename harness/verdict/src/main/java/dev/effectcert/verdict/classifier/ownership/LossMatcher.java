@@ -2,6 +2,7 @@ package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.history.Clocks;
+import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.Disturbance.Kind;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
@@ -144,7 +145,9 @@ public final class LossMatcher {
         }
         // An owner whose completion write took effect after all has no successor that could be slow.
         return idleNs
-                <= (losses.getLast().type().equals(CommitDoubtRule.TYPE) ? timeouts.stallNs() : timeouts.recoveryNs());
+                <= (losses.getLast().type().equals(CompletionWriteRule.DOUBT_TYPE)
+                        ? timeouts.stallNs()
+                        : timeouts.recoveryNs());
     }
 
     /** A crashed service grants no claim, and a paused host gets its step back only through a long poll. */
@@ -155,7 +158,7 @@ public final class LossMatcher {
                         .filter(fault -> fault.period().containsTime(claimNs))
                         .filter(fault -> fault.kind() != Kind.PAUSE
                                 || (hasLostStep(owner.executor()) && !owner.isPolling(claimNs)))
-                        .mapToLong(fault -> fault.period().maxNs())
+                        .mapToLong(Disturbance::getEndNs)
                         .reduce(claimNs, Math::max));
     }
 
@@ -173,29 +176,33 @@ public final class LossMatcher {
         if (claimNs > owner.exitNs() || !mayBeLost(owner)) {
             return List.of();
         }
-        Handover handover = new Handover(owner, !losses.isEmpty(), claimNs, deadlineNs, successor, timeouts, certainty);
+        Handover handover = new Handover(
+                owner,
+                losses.isEmpty() && owner.continuesWorkflow(),
+                claimNs,
+                deadlineNs,
+                successor,
+                timeouts,
+                certainty);
         long limitNs = Math.min(deadlineNs, owner.findSettlementNs(timeouts));
-        return (handover.needsProof() ? LossRule.FACT_RULES : LossRule.ALL_RULES)
-                .stream()
-                        .flatMap(rule -> rule.streamLosses(handover))
-                        .filter(loss ->
-                                loss.timeNs() <= limitNs && losses.stream().noneMatch(loss::isUsedUpBy))
-                        .filter(loss -> showsInTime(handover, loss))
-                        .toList();
+        return LossRule.ALL.stream()
+                .flatMap(rule -> rule.streamLosses(handover))
+                .filter(loss -> loss.timeNs() <= limitNs && losses.stream().noneMatch(loss::isUsedUpBy))
+                .filter(loss -> showsInTime(handover, loss))
+                .toList();
     }
 
     /** A displaced owner goes on once it can. One that shows later may have claimed the step after the loss. */
     private boolean showsInTime(Handover handover, Loss loss) {
         Ownership owner = handover.owner();
         // An experiment holds only messages of its workflow, so this owner was at work on the step.
-        boolean wasIntercepted = owner.interceptionTimesNs().stream()
-                .anyMatch(timeNs -> handover.claimNs() < timeNs && timeNs < loss.timeNs());
+        boolean wasIntercepted = owner.heldMessages().stream()
+                .anyMatch(hold -> handover.claimNs() < hold.getStartNs() && hold.getStartNs() < loss.timeNs());
         boolean mayBeSlow = !handover.needsProof() && losses.stream().noneMatch(loss::overlapsLoss);
         return owner.attemptTimesNs().isEmpty()
                 || wasIntercepted
                 || mayBeSlow
-                || owner.measureIdleNs(
-                                Math.max(loss.timeNs(), loss.cause().period().maxNs()))
+                || owner.measureIdleNs(Math.max(loss.timeNs(), loss.cause().getEndNs()))
                         <= (owner.isInferred() ? timeouts.recoveryNs() : timeouts.stallNs());
     }
 }

@@ -7,7 +7,6 @@ import dev.effectcert.verdict.history.Disturbance.Kind;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.TimeRange;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -19,12 +18,12 @@ import java.util.stream.Stream;
  * @param earliestClaimNs the executor cannot have had the step before this
  * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
  *     id; otherwise infinity
- * @param dependencyNs when the executor itself first sent a step on which this one depends, if it did by {@code startNs}
+ * @param dependencyNs when the executor itself first sent a step on which this one depends, or minus infinity
  * @param exitNs the executor was gone by this time
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began
  * @param attemptTimesNs ascending; empty for an abandoned step
- * @param interceptionTimesNs when an experiment began to hold a message of the executor
+ * @param heldMessages all that an experiment held of the executor, even those that {@code disturbances} leaves out
  * @param disturbances all that touched the executor, its agent, the services or the execution's attempts
  * @param longPolls those of the executor from {@code earliestClaimNs} to {@code startNs}
  */
@@ -36,25 +35,15 @@ record Ownership(
         long gateOpeningNs,
         long earliestClaimNs,
         long workflowLeaseNs,
-        OptionalLong dependencyNs,
+        long dependencyNs,
 
         long exitNs,
         long completionNs,
         long dependentNs,
         List<Long> attemptTimesNs,
-        List<Long> interceptionTimesNs,
+        List<Disturbance> heldMessages,
         List<Disturbance> disturbances,
         List<Disturbance> longPolls) {
-    /** The facts that keep an executor from being served by its store. */
-    static final Set<Kind> HOLD_KINDS = Set.of(
-            Kind.PAUSE,
-            Kind.LINK_PARTITION,
-            Kind.MESSAGE_HOLD,
-            Kind.POLL_HOLD,
-            Kind.LINK_HOLD,
-            Kind.CLAIM_HOLD,
-            Kind.SLOW_STORE);
-
     private static final Set<Kind> KINDS_THAT_HOLD_NO_BODY =
             Set.of(Kind.SERVICE_OUTAGE, Kind.SERVICES_DOWN, Kind.UNMEASURED_SERVICE);
 
@@ -63,6 +52,11 @@ record Ownership(
         return start.event() instanceof Attempt attempt
                 && !attemptTimesNs.isEmpty()
                 && !attempt.sender().equals(executor);
+    }
+
+    /** Returns whether the executor was the first to send the previous step. */
+    boolean continuesWorkflow() {
+        return -TimeRange.INFINITY_NS < dependencyNs && dependencyNs <= earliestClaimNs;
     }
 
     /** Returns whether the store could grant a step at {@code timeNs} without any further request of the executor. */
@@ -76,13 +70,12 @@ record Ownership(
     }
 
     Stream<Disturbance> streamHolds() {
-        return disturbances.stream().filter(disturbance -> HOLD_KINDS.contains(disturbance.kind()));
+        return disturbances.stream().filter(disturbance -> disturbance.kind().isHold());
     }
 
-    Stream<Disturbance> streamHoldsAndNoise() {
-        return Stream.concat(
-                streamHolds(),
-                disturbances.stream().filter(disturbance -> disturbance.kind().isNoise()));
+    /** Streams all that can have delayed a request to the store. */
+    Stream<Disturbance> streamStoreDelays() {
+        return disturbances.stream().filter(delay -> delay.kind().delaysStore());
     }
 
     /** Returns the end of the first undisturbed {@code durationNs} after the last attempt, or infinity. */

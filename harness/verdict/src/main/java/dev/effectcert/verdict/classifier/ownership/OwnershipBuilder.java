@@ -16,12 +16,12 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.history.TimeRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,16 +48,14 @@ final class OwnershipBuilder {
     /** Lists, for each execution in the order of their first records, the ownerships of its possible executors. */
     List<List<Ownership>> listExecutions(EngineTraits traits) {
         int agent = step.getAttempts().getFirst().getAgent();
-        List<Execution> executions = step.getExecutions().stream()
-                .sorted(Comparator.comparingLong(execution -> clocks.estimateTimeNs(execution.start(), agent)))
-                .toList();
-        List<? extends Recorded<?>> triggers = listTriggers();
+        List<Execution> executions = new ArrayList<>(step.getExecutions());
+        executions.sort(Comparator.comparingLong(execution -> clocks.estimateTimeNs(execution.start(), agent)));
+        List<? extends Recorded<?>> triggers = listTriggers(agent);
         List<? extends Recorded<?>> submission =
-                history.log().findSubmission(workflow).stream().toList();
+                history.log().findSubmission(workflow).map(List::of).orElse(List.of());
         // An engine that ran the step before its trigger, as one with an outbox can, is not bound by the trigger.
-        boolean ranEarlier = executions.stream()
-                .anyMatch(execution ->
-                        triggers.stream().allMatch(trigger -> clocks.isBefore(execution.start(), trigger)));
+        boolean ranEarlier = triggers.stream()
+                .allMatch(trigger -> clocks.isBefore(executions.getFirst().start(), trigger));
         List<? extends Recorded<?>> openings = ranEarlier ? submission : triggers;
         List<Recorded<ClaimReported>> wins = new ArrayList<>(step.listEvents(ClaimReported.class));
         wins.removeIf(result -> !result.event().won());
@@ -109,25 +107,18 @@ final class OwnershipBuilder {
         return step.getDependentStarts().stream().anyMatch(dependent -> clocks.isBefore(dependent, start));
     }
 
-    /** Returns records of which the earliest precedes every claim of the step. */
-    private List<? extends Recorded<?>> listTriggers() {
-        return workflow.awaitsDispatch() && step.getStep() == workflow.firstStep()
-                ? step.listEvents(Dispatched.class).stream().limit(1).toList()
-                : listAttemptsOfLastDependency();
-    }
-
-    /** A step that joins branches waits for all of them. */
-    private List<Recorded<Attempt>> listAttemptsOfLastDependency() {
-        int agent = step.getAttempts().getFirst().getAgent();
-        return step.getDependencyAttempts().stream()
-                .collect(Collectors.groupingBy(attempt -> attempt.event().step(), TreeMap::new, Collectors.toList()))
-                .values()
-                .stream()
-                .max(Comparator.comparingLong(attempts -> attempts.stream()
-                        .mapToLong(attempt -> selectStartNs(attempt, agent))
-                        .min()
-                        .orElseThrow()))
-                .orElse(List.of());
+    /** Returns the first dispatch of a step that awaits one, or else the attempts of the dependency that was sent last. */
+    private List<? extends Recorded<?>> listTriggers(int agent) {
+        if (workflow.awaitsDispatch() && step.getStep() == workflow.firstStep()) {
+            return step.listEvents(Dispatched.class).stream().limit(1).toList();
+        }
+        Map<Integer, Long> firstTimesNs = new TreeMap<>();
+        List<Recorded<Attempt>> attempts = new ArrayList<>(step.getDependencyAttempts());
+        attempts.forEach(sent -> firstTimesNs.merge(sent.event().step(), selectStartNs(sent, agent), Math::min));
+        attempts.removeIf(sent -> sent.event().step()
+                != Collections.max(firstTimesNs.entrySet(), Map.Entry.comparingByValue())
+                        .getKey());
+        return attempts;
     }
 
     /** Removes the first win whose claim can have led to {@code execution}, and returns it if it was reported before that began. */
@@ -145,7 +136,7 @@ final class OwnershipBuilder {
     private List<Sender> listOtherExecutors(Execution execution, EngineTraits traits) {
         Sender sender = execution.executor();
         if (execution.start().event() instanceof GateEntered
-                || (certainty == Certainty.PROVEN && !traits.hasOutbox())) {
+                || (!traits.hasOutbox() && (certainty == Certainty.PROVEN || sender.incarnation() == 1))) {
             return List.of();
         }
         return traits.relaysDeliveries()
@@ -171,64 +162,61 @@ final class OwnershipBuilder {
                 .orElse(certainty.selectStartNs(TimeRange.UNBOUNDED));
         TimeRange lifetime = history.incarnations().getLifetime(executor);
         long claimNs = Math.max(lifetime.minNs(), Math.min(openingNs, startNs));
-        OptionalLong dependencyNs = step.getDependencyAttempts().stream()
-                .filter(attempt -> attempt.event().sender().equals(executor) && attempt.timeNs() <= startNs)
-                .mapToLong(Recorded::timeNs)
-                .min();
-        List<Disturbance> disturbances = selector.selectDisturbances(executor, agent, claimNs, attempts);
-        List<Long> interceptionTimesNs = disturbances.stream()
-                .filter(hold -> hold.kind().isHeldMessage())
-                .map(hold -> hold.period().minNs())
-                .toList();
-        boolean continuesWorkflow = dependencyNs.orElse(TimeRange.INFINITY_NS) <= claimNs;
-        disturbances.removeIf(hold ->
-                belongsToAnotherStep(hold, claimNs, continuesWorkflow) || precedesClaim(hold, executor, startNs));
+        long dependencyNs = TimeRange.INFINITY_NS;
         long namedNs = history.claimBounds().findBoundNs(workflow, executor);
+        long workflowLeaseNs = namedNs;
+        for (Recorded<Attempt> attempt : step.getDependencyAttempts()) {
+            if (attempt.event().sender().equals(executor)) {
+                dependencyNs = Math.min(dependencyNs, attempt.timeNs());
+            } else {
+                workflowLeaseNs = TimeRange.INFINITY_NS;
+            }
+        }
+        List<Disturbance> disturbances = selector.selectDisturbances(executor, agent, claimNs, attempts);
+        List<Disturbance> heldMessages = new ArrayList<>(disturbances);
+        heldMessages.removeIf(hold -> !hold.kind().isHeldMessage());
+        long maxAgeNs = dependencyNs <= claimNs ? timeouts.takeoverNs() : timeouts.stallNs();
+        disturbances.removeIf(
+                hold -> belongsToAnotherStep(hold, claimNs - maxAgeNs) || precedesClaim(hold, executor, startNs));
+        List<Long> attemptTimesNs = new ArrayList<>();
+        attempts.forEach(attempt -> attemptTimesNs.add(selectStartNs(attempt, agent)));
+        attemptTimesNs.sort(null);
         return new Ownership(
                 executor,
                 agent,
                 start,
                 startNs,
-                attempts.stream()
-                        .limit(1)
-                        .flatMap(attempt -> step
-                                .findEvent(
-                                        GateOpened.class,
-                                        opening -> opening.executionId()
-                                                .equals(attempt.event().executionId()))
-                                .stream())
-                        .mapToLong(opening -> selectStartNs(opening, agent))
-                        .findFirst()
-                        .orElse(-TimeRange.INFINITY_NS),
+                findGateOpeningNs(attempts, agent),
                 namesWorkflows ? Math.max(claimNs, findClaimBoundNs(namedNs, startNs, disturbances)) : claimNs,
-                step.getDependencyAttempts().stream()
-                                .allMatch(attempt -> attempt.event().sender().equals(executor))
-                        ? namedNs
-                        : TimeRange.INFINITY_NS,
-                dependencyNs,
+                workflowLeaseNs,
+                dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,
                 lifetime.maxNs(),
                 selectFirstDeadlineNs(
                         history.log().findCompletion(workflow).map(List::of).orElse(List.of()), agent),
                 selectFirstDeadlineNs(step.getDependentStarts(), agent),
-                attempts.stream()
-                        .map(attempt -> selectStartNs(attempt, agent))
-                        .sorted()
-                        .toList(),
-                interceptionTimesNs,
+                attemptTimesNs,
+                heldMessages,
                 disturbances,
                 history.links().listLongPolls(executor, claimNs, startNs));
     }
 
+    private long findGateOpeningNs(List<Recorded<Attempt>> attempts, int agent) {
+        String executionId =
+                attempts.isEmpty() ? "" : attempts.getFirst().event().executionId();
+        return step.findEvent(GateOpened.class, opening -> opening.executionId().equals(executionId))
+                .map(opening -> selectStartNs(opening, agent))
+                .orElse(-TimeRange.INFINITY_NS);
+    }
+
     /** A message that was held before the step was claimable matters only to a workflow lease that had not yet ended. */
-    private boolean belongsToAnotherStep(Disturbance hold, long claimNs, boolean continuesWorkflow) {
-        return (hold.kind() == Kind.MESSAGE_HOLD || hold.kind() == Kind.CLOSED_HOLD)
-                && claimNs - hold.period().minNs() > (continuesWorkflow ? timeouts.takeoverNs() : timeouts.stallNs());
+    private boolean belongsToAnotherStep(Disturbance hold, long limitNs) {
+        return (hold.kind() == Kind.MESSAGE_HOLD || hold.kind() == Kind.CLOSED_HOLD) && hold.getStartNs() < limitNs;
     }
 
     /** A host that learned of the workflow only when its poll was released had nothing to lose in that hold. */
     private boolean precedesClaim(Disturbance hold, Sender executor, long startNs) {
         return hold.kind() == Kind.POLL_HOLD
-                && new TimeRange(hold.period().maxNs() - timeouts.getRecordDelayNs(), startNs)
+                && new TimeRange(hold.getEndNs() - timeouts.getRecordDelayNs(), startNs)
                         .containsTime(history.claimBounds().findArrivalNs(workflow, executor));
     }
 
@@ -240,11 +228,8 @@ final class OwnershipBuilder {
         }
         // An engine may claim by a key of its own and read the workflow next, and a delay can come between the two.
         List<TimeRange> delays = disturbances.stream()
-                .filter(cause -> cause.kind().isNoise()
-                        || cause.kind() == Kind.SERVICE_OUTAGE
-                        || Ownership.HOLD_KINDS.contains(cause.kind()))
-                .map(cause ->
-                        new TimeRange(cause.period().minNs(), cause.period().maxNs() + timeouts.stallNs()))
+                .filter(cause -> cause.kind().delaysStore())
+                .map(cause -> new TimeRange(cause.getStartNs(), cause.getEndNs() + timeouts.stallNs()))
                 .toList();
         return TimeRange.mergeRanges(delays).stream()
                         .filter(delay -> delay.containsTime(namedNs))

@@ -16,6 +16,6 @@ final class StopRule implements LossRule {
                 .orElse(handover.claimNs());
         return handover.owner()
                 .streamDisturbances(Kind.STOP)
-                .map(stop -> handover.createLoss(TYPE, Math.max(stop.period().minNs(), sentNs), stop));
+                .map(stop -> handover.createLoss(TYPE, Math.max(stop.getStartNs(), sentNs), stop));
     }
 }

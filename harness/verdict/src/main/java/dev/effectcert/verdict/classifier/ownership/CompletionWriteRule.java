@@ -1,0 +1,49 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import dev.effectcert.verdict.history.Disturbance;
+import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.history.TimeRange;
+import java.util.stream.Stream;
+
+/**
+ * A hold of all of {@code takeoverTimeout}, or of {@code ackTimeout} if there is no takeover, delayed the write that records
+ * the step's completion. No manifest declares the timeout of that write, so any other delay of it leaves doubt.
+ */
+final class CompletionWriteRule implements LossRule {
+    static final Loss.Type DOUBT_TYPE = Loss.Type.createRecurring("its completion write");
+    static final Loss.Type TYPE = DOUBT_TYPE.toAvoidable();
+
+    @Override
+    public Stream<Loss> streamLosses(Handover handover) {
+        EngineTimeouts timeouts = handover.timeouts();
+        long requiredNs = timeouts.hasTakeover() ? timeouts.takeoverNs() : timeouts.ackNs();
+        Stream<Disturbance> longHolds = handover.owner()
+                .streamHolds()
+                .filter(hold -> hold.period().getLengthNs() >= requiredNs)
+                .filter(hold -> hold.kind() != Kind.PAUSE || !timeouts.hasConnectionOwnership());
+        Stream<Disturbance> delays = handover.owner()
+                .streamStoreDelays()
+                .filter(delay -> delay.kind() != Kind.SERVICE_OUTAGE)
+                .filter(delay -> delay.kind() != Kind.CLAIM_HOLD && delay.kind() != Kind.SLOW_CLAIM);
+        return Stream.concat(
+                streamTimeouts(handover, TYPE, longHolds, timeouts.stallNs()),
+                handover.needsProof()
+                        ? Stream.empty()
+                        : streamTimeouts(handover, DOUBT_TYPE, delays, timeouts.getRecordDelayNs()));
+    }
+
+    private static Stream<Loss> streamTimeouts(
+            Handover handover, Loss.Type type, Stream<Disturbance> causes, long timeoutNs) {
+        TimeRange commit = handover.findCommitPeriod();
+        return causes.filter(cause -> cause.getStartNs() <= commit.maxNs()).flatMap(cause -> {
+            long failureNs = Math.max(cause.getStartNs(), commit.minNs()) + timeoutNs;
+            // A paused owner notices nothing, and one that is cut off cannot release the step. The end is recorded
+            // late.
+            boolean waitsForEnd = cause.kind() == Kind.PAUSE || (handover.needsProof() && !handover.isRerunByOwner());
+            long releaseNs =
+                    waitsForEnd ? cause.getEndNs() - handover.timeouts().stallNs() : failureNs;
+            return Stream.of(handover.createLoss(type, Math.max(failureNs, releaseNs), cause))
+                    .filter(_ -> failureNs <= cause.getEndNs());
+        });
+    }
+}
