@@ -15,11 +15,13 @@ temporal=(temporal --disable-config-file --disable-config-env "--env-file=$EFFEC
 start_server() {
   "${temporal[@]}" --version
   # A poll that loses a race returns only when its long poll expires, by default after 60 s.
+  # The server's own workers would then also poll every second, so those that no run needs are off.
   # With one partition, all racers poll the partition that has the task.
   exec "${temporal[@]}" server start-dev --headless --ip=127.0.0.1 "--port=$EFFECTCERT_PORT" \
     "--db-filename=$EFFECTCERT_DATA_DIRECTORY/temporal.db" \
     --sqlite-pragma=journal_mode=wal --sqlite-pragma=synchronous=full \
     --dynamic-config-value=frontend.enableServerVersionCheck=false \
+    --dynamic-config-value={worker.{taskQueue,history}ScannerEnabled,system.enableParentClosePolicyWorker}=false \
     '--dynamic-config-value=matching.longPollExpirationInterval="1s"' \
     --dynamic-config-value=matching.numTaskqueue{Read,Write}Partitions=1
 }
