@@ -56,6 +56,9 @@ engines:
   - {engine: "reference:truncated-history", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/truncated-history.json}
   - {engine: "reference:unseparated-logical-id", outcome: fail, requirement: stable-identity, reason: shared-logical-id, experiment: experiments/unseparated-logical-id.json}
   - {engine: "reference:expired-outbox", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/expired-outbox.json}
+  - {engine: "reference:read-as-of-local-time", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/read-as-of-local-time.json}
+  - {engine: "reference:hourly-rescuer", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/hourly-rescuer.json}
+  - {engine: "reference:monotonic-rescuer", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/monotonic-rescuer.json}
   - {engine: "reference:recovery-without-payload", outcome: blocked, requirement: delivery-works, reason: payload-altered}
   - {engine: "reference:no-delivery", outcome: blocked, requirement: delivery-works, reason: nothing-delivered}
   - {engine: "reference:no-probe", outcome: blocked, requirement: race-proven, reason: claim-not-probed}
@@ -67,6 +70,8 @@ engines:
   - {engine: "reference:unmodified", outcome: pass}
   - {engine: "reference:aggressive-retry", outcome: pass}
   - {engine: "reference:intermittent-gate", outcome: pass}
+  - {engine: "reference:commit-wait", outcome: pass, experiment: experiments/read-as-of-local-time.json}
+  - {engine: "reference:checking-rescuer", outcome: pass, experiment: experiments/hourly-rescuer.json}
   - {engine: "reference:slow-hosts", outcome: pass}
   - {engine: "reference:late-resend", outcome: pass}
   - {engine: "reference:derived-delivery-id", outcome: pass}

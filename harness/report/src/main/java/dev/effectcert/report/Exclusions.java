@@ -9,6 +9,7 @@ import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** States what a certificate does not cover. */
 final class Exclusions {
@@ -56,6 +57,7 @@ final class Exclusions {
             exclusions.add("Late attempts in the cells of %s, whose experiments ran again elsewhere."
                     .formatted(Formats.formatQuantity(experiments.droppedAgents(), "lost agent")));
         }
+        exclusions.addAll(listClockExclusions(experiments == null ? List.of() : experiments.clockFaults()));
         if (manifest.timings().takeoverTimeout() == null) {
             exclusions.add("An owner that resumes after a takeover: the manifest declares no takeoverTimeout.");
         }
@@ -76,5 +78,23 @@ final class Exclusions {
                 "Interleavings and faults that this seed and profile did not produce.",
                 "Any other build, configuration or declared timings."));
         return exclusions;
+    }
+
+    private static List<String> listClockExclusions(List<Coverage.ClockFault> faults) {
+        if (faults.stream().allMatch(fault -> fault.landed() == 0)) {
+            return List.of("Clock skew, and tasks that run hours later: %s."
+                    .formatted(
+                            faults.isEmpty()
+                                    ? "the profile has no clock faults"
+                                    : faults.getFirst().cause()));
+        }
+        return Stream.concat(
+                        faults.stream()
+                                .filter(fault -> fault.landed() == 0)
+                                .map(fault -> "The clock fault \"%s\": %s."
+                                        .formatted(fault.action().describeAction(), fault.cause())),
+                        Stream.of(
+                                "A task whose thread sleeps for longer than the run, unless it also runs at start-up: no clock jump wakes it."))
+                .toList();
     }
 }

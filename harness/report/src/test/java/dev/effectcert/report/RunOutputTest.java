@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Coverage.ScenarioCounts;
@@ -175,14 +176,33 @@ class RunOutputTest {
         var shares = new Verdict.DetectionPower.Shares(0.875, 0.125, 0);
         verdict.putPOJO("detectionPower", new Verdict.DetectionPower(shares, shares, shares));
         verdict.withObject("coverage")
-                .putPOJO("experiments", new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, 0, true, true));
+                .putPOJO(
+                        "experiments",
+                        new Coverage.Experiments(
+                                1,
+                                1,
+                                1,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                true,
+                                true,
+                                List.of(
+                                        new Coverage.ClockFault(ActionKind.SKEW_CLOCK_AHEAD, 1, null),
+                                        new Coverage.ClockFault(
+                                                ActionKind.JUMP_WALL_CLOCKS, 0, "the store is static"))));
 
         RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);
 
-        assertThat(directory.resolve("report.html")).content().contains("87.5%", "as under TLS", "a dispatched claim");
+        assertThat(directory.resolve("report.html"))
+                .content()
+                .contains("87.5%", "the store is static", "as under TLS", "a dispatched claim");
         assertThat(directory.resolve("certificate.json"))
                 .content()
-                .contains("0.875", "as under TLS", "a dispatched claim");
+                .contains("0.875", "the store is static", "as under TLS", "a dispatched claim");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict;
 
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.experiment.ActionKind;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,17 @@ public record Coverage(
             int droppedAgents,
             int discardedAttempts,
             boolean workflowHidden,
-            boolean dispatchDiffers) {}
+            boolean dispatchDiffers,
+            List<ClockFault> clockFaults) {}
+
+    /**
+     * The experiments with one kind of clock fault.
+     *
+     * @param landed those in which every process concerned provably read the shifted clock
+     * @param cause why none landed; null if one did
+     */
+    public record ClockFault(
+            ActionKind action, int landed, @Nullable String cause) {}
 
     /**
      * The scenarios of one name.

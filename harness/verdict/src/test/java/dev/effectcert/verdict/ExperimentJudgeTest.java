@@ -10,10 +10,13 @@ import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
+import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
@@ -48,7 +51,9 @@ class ExperimentJudgeTest {
         assertThat(history.judgeReasons()).isEmpty();
         assertThat(verdict.counts().experiments()).isOne();
         assertThat(verdict.coverage().experiments())
-                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, 0, 0, false, false));
+                .usingRecursiveComparison()
+                .ignoringFields("clockFaults")
+                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, 0, 0, false, false, List.of()));
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
     }
 
@@ -145,6 +150,28 @@ class ExperimentJudgeTest {
 
         assertThat(history.judgeReasons()).isEmpty();
         assertThat(history.judgeRun().counts().experiments()).isOne();
+    }
+
+    @Test
+    void shouldCountOnlyClockFaultsThatTheProcessesSaw() {
+        startSingle().endExperiment();
+        Map.<ActionKind, Event[]>of(
+                        ActionKind.SKEW_CLOCK_AHEAD, new Event[] {new ClocksShifted(0, STALL_NS)},
+                        ActionKind.SKEW_CLOCK_BEHIND, new Event[0],
+                        ActionKind.JUMP_WALL_CLOCKS,
+                                new Event[] {new ClockShiftMissed("static"), new ActionInapplicable(0, "")})
+                .forEach((action, events) -> cell.startExperiment(CellScript.createExperiment(action))
+                        .applyAction(0, events)
+                        .sendEffect(A, "first")
+                        .endExperiment());
+
+        assertThat(history.judgeReasons()).isEmpty();
+        assertThat(history.judgeRun().coverage().experiments().clockFaults())
+                .containsExactly(
+                        new Coverage.ClockFault(ActionKind.SKEW_CLOCK_AHEAD, 1, null),
+                        new Coverage.ClockFault(ActionKind.SKEW_CLOCK_BEHIND, 0, "no such experiment landed"),
+                        new Coverage.ClockFault(ActionKind.JUMP_WALL_CLOCKS, 0, "static"),
+                        new Coverage.ClockFault(ActionKind.JUMP_ALL_CLOCKS, 0, "no such experiment was planned"));
     }
 
     @Test

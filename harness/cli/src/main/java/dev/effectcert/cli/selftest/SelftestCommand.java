@@ -15,6 +15,7 @@ import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.report.SigningKey;
+import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -29,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -106,7 +109,25 @@ public final class SelftestCommand implements Callable<Integer> {
         }
         return expectations.stream()
                 .filter(expectation -> variants.isEmpty() || variants.contains(expectation.getName()))
+                .filter(SelftestCommand::checkRunnable)
                 .toList();
+    }
+
+    private static boolean checkRunnable(Expectation expectation) {
+        boolean isRunnable = Libfaketime.findLibrary().isPresent()
+                || loadExperiment(expectation)
+                        .flatMap(Experiment::findClockAction)
+                        .isEmpty();
+        if (!isRunnable) {
+            System.err.printf("Skipping %s, whose clock fault needs libfaketime%n", expectation.getName());
+        }
+        return isRunnable;
+    }
+
+    private static Optional<Experiment> loadExperiment(Expectation expectation) {
+        return Optional.ofNullable(expectation.experiment())
+                .map(getExpectationsFile()::resolveSibling)
+                .map(file -> Json.decode(Uncheck.apply(Files::readAllBytes, file), Experiment.class));
     }
 
     private List<SelftestReport.Trial> runTrials(List<Expectation> expectations, int parallelism) throws Exception {
@@ -137,11 +158,10 @@ public final class SelftestCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         PlanOptions options = PlanOptions.of(expectation.engine(), profile, seed);
         Plan plan = options.createPlan();
-        if (expectation.experiment() != null
-                && plan.getProfile().findExperiments().isEmpty()) {
-            byte[] experiment = Files.readAllBytes(getExpectationsFile().resolveSibling(expectation.experiment()));
+        Optional<Experiment> experiment = loadExperiment(expectation);
+        if (experiment.isPresent() && plan.getProfile().findExperiments().isEmpty()) {
             return new ExperimentReplay(expectation.engine(), plan.getProfile(), seed)
-                    .runExperiment(Json.decode(experiment, Experiment.class), directory);
+                    .runExperiment(experiment.get(), directory);
         }
         LabSize size = LabSize.chooseSize(plan, Runtime.getRuntime().availableProcessors(), null, null);
         return new LocalRun(RunIds.generateId(), options, plan, size, directory)

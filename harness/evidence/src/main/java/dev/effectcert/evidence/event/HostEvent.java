@@ -102,6 +102,16 @@ public sealed interface HostEvent extends Event {
             long durationNs)
             implements HostEvent {}
 
+    /**
+     * Each process has read a wall clock that is {@code offsetNs} ahead of the machine's. This is neither a loss nor noise.
+     *
+     * @param host the one host concerned, or -1 for every host and service
+     */
+    record ClocksShifted(int host, long offsetNs) implements HostEvent {}
+
+    /** An experiment could not shift a clock, or cannot prove that its process saw the shift. */
+    record ClockShiftMissed(String cause) implements HostEvent {}
+
     /** A service exited by itself. The agent restarts it. */
     record ServiceExited(String service, int exitCode) implements HostEvent {}
 

@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
@@ -127,6 +128,7 @@ final class AttemptEvaluator {
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 AttemptRefused.class;
             case WITHHOLD_ALL_ACKS -> AckAnomaly.class;
+            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS -> ClocksShifted.class;
             case SUBMIT_AGAIN -> WorkflowSubmitted.class;
             case SEND_SIGNAL -> SignalSent.class;
             case FAIL_BODY -> BodyFailed.class;

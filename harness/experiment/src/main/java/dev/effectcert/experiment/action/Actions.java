@@ -7,6 +7,7 @@ import dev.effectcert.experiment.cell.HostFault;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.experiment.ActionKind;
+import java.time.Duration;
 
 /** Maps each kind of action to its class. */
 public final class Actions {
@@ -46,6 +47,12 @@ public final class Actions {
             case EXHAUST_RETRIES -> new RefuseRetries(context);
             case WITHHOLD_ACK -> new WithholdAck(context);
             case WITHHOLD_ALL_ACKS -> new WithholdAllAcks(context);
+            case SKEW_CLOCK_AHEAD -> new SkewClock(context, 1);
+            case SKEW_CLOCK_BEHIND -> new SkewClock(context, -1);
+            // The jump ends every lease, so the last executor first gets the time to release its own.
+            case JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS ->
+                new ClockFault(
+                        cell.shiftAllClocks(Duration.ofDays(1), context.times().getHeartbeatTime()));
             case SUBMIT_AGAIN -> new CallEveryHost(context, other -> cell.submitWorkflow(workflow, other));
             case DISPATCH_TO_RIVALS -> new CallEveryHost(context, other -> cell.dispatchWorkflow(workflow, other));
             case SEND_SIGNAL -> new CallEveryHost(context, context.workflow()::sendSignal);

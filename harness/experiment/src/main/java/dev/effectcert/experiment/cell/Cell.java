@@ -70,6 +70,12 @@ public interface Cell {
     /** Withholds {@code ack}, from {@link CellListener#onAttemptStored}. Healing closes its connection. */
     CellFault withholdAck(Sender sender, int step, PendingResponse ack);
 
+    /** Sets the wall clock of {@code host} to the machine's plus {@code offset}. Completes with whether the host saw that. */
+    CompletableFuture<Boolean> shiftHostClock(int host, Duration offset);
+
+    /** Does the same for every host and service, after {@code delay}. */
+    CompletableFuture<Boolean> shiftAllClocks(Duration offset, Duration delay);
+
     /** Resets every proxied connection of {@code host}, and completes with their number. The caller records it. */
     CompletableFuture<Integer> resetConnections(int host);
 }

@@ -28,6 +28,7 @@ final class CellPool {
     private final JobSource source;
     private final CellCapacity capacity;
     private final Supplier<ExperimentCell> cellFactory;
+    private final ClockCells clockCells;
     private final TaskScope tasks;
     private final BlockingQueue<Runnable> reports = new LinkedBlockingQueue<>();
     private final List<JobResult> unreportedResults = new ArrayList<>();
@@ -41,11 +42,17 @@ final class CellPool {
     private volatile boolean areJobsSkipped;
 
     CellPool(
-            int agent, JobSource source, CellCapacity capacity, Supplier<ExperimentCell> cellFactory, TaskScope tasks) {
+            int agent,
+            JobSource source,
+            CellCapacity capacity,
+            Supplier<ExperimentCell> cellFactory,
+            ClockCells clockCells,
+            TaskScope tasks) {
         this.agent = agent;
         this.source = source;
         this.capacity = capacity;
         this.cellFactory = cellFactory;
+        this.clockCells = clockCells;
         this.tasks = tasks;
     }
 
@@ -129,7 +136,7 @@ final class CellPool {
     private void startJob(Job job, ExperimentCell cell) {
         workingCount++;
         tasks.startTask(() -> {
-            JobResult result = cell.runJob(job);
+            JobResult result = clockCells.runJob(job, cell);
             reports.add(() -> finishJob(cell, result));
         });
     }

@@ -8,12 +8,15 @@ import dev.effectcert.experiment.scheduler.ExperimentProgress;
 import dev.effectcert.experiment.scheduler.ExperimentScheduler;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.experiment.scheduler.JobSource;
+import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.Machine;
+import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.Waits;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -55,6 +58,7 @@ public final class Experiments implements AutoCloseable {
                 hasScheduler() ? scheduler : remoteScheduler,
                 capacity,
                 this::createCell,
+                new ClockCells(this::createClockCell),
                 context.tasks());
     }
 
@@ -135,7 +139,15 @@ public final class Experiments implements AutoCloseable {
         return context.share().agentIndex() == ExperimentScheduler.AGENT;
     }
 
-    private ExperimentCell createCell() {
+    private Optional<ExperimentCell> createClockCell(ClockMode mode) {
+        return Libfaketime.findLibrary().map(library -> {
+            SupervisedCell cell = createCell();
+            cell.enableClockShifts(library, mode);
+            return cell;
+        });
+    }
+
+    private synchronized SupervisedCell createCell() {
         int number = cells.size() * context.share().run().agentCount()
                 + context.share().agentIndex();
         cells.add(new SupervisedCell(

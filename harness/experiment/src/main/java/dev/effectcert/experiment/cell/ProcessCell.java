@@ -17,15 +17,19 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.supervisor.engine.EngineLauncher;
+import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +44,7 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     private final Plan plan;
     private final TaskScope tasks;
+    private final EngineLauncher launcher;
     private final DeploymentGateway gateway;
     private final CellHooks hooks;
     private final Deployment deployment;
@@ -48,9 +53,12 @@ final class ProcessCell implements Cell, AutoCloseable {
     private final CellFaults faults;
     private final Queue<EvidenceRecord> records = new ConcurrentLinkedQueue<>();
 
+    private volatile CellClocks clocks;
+
     /** Starts no process. The cell owns {@code launcher} and {@code tasks}. */
     ProcessCell(int number, RunContext context, LinkProxy runProxy, EngineLauncher launcher, TaskScope tasks) {
         this.tasks = tasks;
+        this.launcher = launcher;
         plan = context.plan();
         gateway = context.gateway().openCell(number);
         gateway.setRecordListener(record -> {
@@ -73,7 +81,13 @@ final class ProcessCell implements Cell, AutoCloseable {
                 new HostGroup(agent, 0, HOST_COUNT), List.of(), List.of(), Collections.emptySortedSet());
         workflows = new CellWorkflows(
                 recorder, hooks, agent, step -> tokens.mintCellToken(number, step), emptyPlan::getPayload);
+        clocks = new CellClocks(null, recorder);
         faults = new CellFaults(recorder, deployment, tasks, agent);
+    }
+
+    /** Must precede {@link #startProcesses}. */
+    void enableClockShifts(Path library, ClockMode mode) {
+        clocks = new CellClocks(launcher.enableClockShifts(library, mode), getRecorder());
     }
 
     /** Blocks until the services and the hosts are ready. */
@@ -220,6 +234,21 @@ final class ProcessCell implements Cell, AutoCloseable {
             }
         });
         return fault;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> shiftHostClock(int host, Duration offset) {
+        return tasks.forkCall(() -> clocks.shiftClocks(List.of(deployment.getHost(host)), host, offset));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> shiftAllClocks(Duration offset, Duration delay) {
+        List<Supervisor> processes = new ArrayList<>(deployment.getServices());
+        processes.addAll(deployment.getHosts());
+        return tasks.forkCall(() -> {
+            Waits.sleepFor(delay);
+            return clocks.shiftClocks(processes, -1, offset);
+        });
     }
 
     @Override

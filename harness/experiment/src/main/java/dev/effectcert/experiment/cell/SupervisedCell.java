@@ -10,11 +10,14 @@ import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.supervisor.engine.EngineStartException;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -41,6 +44,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
     private final Map<RecordId, Status> reportedStatuses = new HashMap<>();
     private boolean hasRunControls;
+    private boolean canShiftClocks;
     private volatile boolean isClean = true;
 
     SupervisedCell(Plan plan, TaskScope runTasks, Function<TaskScope, ProcessCell> cellFactory) {
@@ -56,6 +60,12 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
             cell.startProcesses();
             return true;
         });
+    }
+
+    /** Must precede {@link #startCell}. */
+    void enableClockShifts(Path library, ClockMode mode) {
+        cell.enableClockShifts(library, mode);
+        canShiftClocks = true;
     }
 
     void recordEvent(Event event) {
@@ -94,12 +104,27 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     private Status runExperiment(Experiment experiment) {
-        explorer.runExperiment(experiment);
+        if (canShiftClocks
+                && experiment.findClockAction().filter(ActionKind::isClockJump).isPresent()) {
+            runFinalExperiment(experiment);
+        } else {
+            explorer.runExperiment(experiment);
+            cleanCell();
+        }
         // A stall is recorded when it ends, so the status is derived last.
-        cleanCell();
         ExperimentAttempt attempt = listAttempts().getLast();
         markReported(attempt);
         return attempt.status();
+    }
+
+    /** After a jump, an engine may have forgotten its workflows and its clocks may disagree, so it gets no further request. */
+    private void runFinalExperiment(Experiment experiment) {
+        if (!hasRunControls) {
+            cleanCell();
+        }
+        explorer.runExperiment(experiment);
+        cell.finishWorkflows();
+        isClean = false;
     }
 
     /** Returns whether the status differs from the one that was reported before. */

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the one plan of a run's experiments, on its first agent, and hands jobs to whichever agent has an idle cell: traces, the
@@ -43,6 +44,7 @@ public final class ExperimentScheduler implements JobSource {
     private final Map<Integer, Exchange> lastExchanges = new HashMap<>();
     private final Set<Integer> droppedAgents = new HashSet<>();
     private final Set<Experiment> tracedBases = new HashSet<>();
+    private @Nullable Job lastClockJob;
     private boolean hasPlan;
     private int retryCount;
 
@@ -88,16 +90,11 @@ public final class ExperimentScheduler implements JobSource {
             return last.reply();
         }
         request.results().forEach(this::acceptResult);
-        List<Job> jobs = Stream.generate(queue::pollJob)
+        List<Job> jobs = Stream.generate(() -> assignJob(request.agent()))
                 .limit(request.idleCellCount())
                 .flatMap(Optional::stream)
                 .toList();
-        for (Job job : jobs) {
-            JobState state = Objects.requireNonNull(states.get(job));
-            state.agent = request.agent();
-            state.attemptCount++;
-        }
-        Reply reply = new Reply(jobs, queue.countJobs(), hasPlan && unfinishedJobs.isEmpty());
+        Reply reply = new Reply(jobs, queue.countJobs(this::isEligible), hasPlan && unfinishedJobs.isEmpty());
         lastExchanges.put(request.agent(), new Exchange(request.sequence(), reply));
         return reply;
     }
@@ -125,6 +122,26 @@ public final class ExperimentScheduler implements JobSource {
 
     private static int countExperiments(Set<Job> jobs) {
         return (int) jobs.stream().filter(job -> !job.traced()).count();
+    }
+
+    /** Clock faults run one at a time, so that they share their cells. */
+    private boolean isEligible(Job job) {
+        return !job.needsClockCell()
+                || !unfinishedJobs.contains(lastClockJob)
+                || Objects.requireNonNull(states.get(lastClockJob)).agent == JobState.NO_AGENT;
+    }
+
+    private Optional<Job> assignJob(int agent) {
+        Optional<Job> nextJob = queue.pollJob(this::isEligible);
+        nextJob.ifPresent(job -> {
+            JobState state = Objects.requireNonNull(states.get(job));
+            state.agent = agent;
+            state.attemptCount++;
+            if (job.needsClockCell()) {
+                lastClockJob = job;
+            }
+        });
+        return nextJob;
     }
 
     private void acceptResult(JobResult result) {

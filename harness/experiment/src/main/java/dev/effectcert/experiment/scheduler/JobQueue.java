@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The jobs that wait for a cell. Traces come first, since experiments follow from them. Then comes one experiment of each
@@ -47,9 +49,8 @@ final class JobQueue {
         getGroup(job).jobs.add(job);
     }
 
-    Optional<Job> pollJob() {
-        return groups.values().stream()
-                .filter(group -> !group.jobs.isEmpty())
+    Optional<Job> pollJob(Predicate<Job> isEligible) {
+        return streamGroups(isEligible)
                 .max(Comparator.comparing((Group group) -> group.jobs.getFirst().traced())
                         .thenComparing(group -> group.removedCount == 0)
                         .thenComparingLong(this::rankDuration)
@@ -65,8 +66,13 @@ final class JobQueue {
         getGroup(job).durationsMs.accept(duration.toMillis());
     }
 
-    int countJobs() {
-        return groups.values().stream().mapToInt(group -> group.jobs.size()).sum();
+    int countJobs(Predicate<Job> isEligible) {
+        return streamGroups(isEligible).mapToInt(group -> group.jobs.size()).sum();
+    }
+
+    private Stream<Group> streamGroups(Predicate<Job> isEligible) {
+        return groups.values().stream()
+                .filter(group -> !group.jobs.isEmpty() && isEligible.test(group.jobs.getFirst()));
     }
 
     /** Returns the group's mean duration as a multiple of the overall mean, and at least 1. */

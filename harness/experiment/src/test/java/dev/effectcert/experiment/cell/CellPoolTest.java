@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,7 @@ class CellPoolTest {
                         cells.add(new FakeMember());
                         return cells.getLast();
                     },
+                    new ClockCells(_ -> Optional.empty()),
                     tasks);
             pool.startPool();
             pool.runJobs(List.of());

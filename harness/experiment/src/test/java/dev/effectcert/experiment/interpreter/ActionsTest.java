@@ -20,6 +20,7 @@ import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +107,35 @@ class ActionsTest {
         assertThat(cell.sendRequest(2, "claim workflow-0")).isEqualTo(Decision.PASS);
         assertThat(cell.listEvents(ConnectionsReset.class))
                 .containsExactly(new ConnectionsReset(new Sender(2, 1), 1, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SKEW_CLOCK_AHEAD, shift 1 by 250 ms", "SKEW_CLOCK_BEHIND, shift 1 by -250 ms"})
+    void shouldSkewClockFarBelowALeaseUntilItsRelease(ActionKind action, String expectedCall) {
+        FakeCell cell = new FakeCell(new Injection(GATE, action, Release.PAST_TIMEOUTS));
+
+        cell.enterGate(1, 0);
+        cell.advanceClock(3490);
+        assertThat(cell.calls).contains(expectedCall).doesNotContain("shift 1 by 0 ms");
+
+        cell.advanceClock(100);
+        assertThat(cell.calls).containsOnlyOnce("shift 1 by 0 ms");
+    }
+
+    @Test
+    void shouldJumpClocksOnlyAfterCompletionAndNotCountAnUnseenJump() {
+        FakeCell cell = new FakeCell(new Injection(Point.COMPLETION, ActionKind.JUMP_WALL_CLOCKS, Release.AT_ONCE));
+        cell.clockShift = CompletableFuture.completedFuture(false);
+        cell.storeEffect(0, 0);
+        cell.storeEffect(0, 1);
+        cell.advanceClock(1000);
+        assertThat(cell.calls).noneMatch(call -> call.startsWith("shift"));
+
+        cell.isCompleted = true;
+        cell.advanceClock(1000);
+
+        assertThat(cell.calls).contains("shift all by 24 h after 2250 ms");
+        assertThat(cell.listEvents(ActionInapplicable.class)).hasSize(1);
     }
 
     @Test

@@ -75,6 +75,7 @@ final class FakeCell implements Cell, Interception {
     final Set<Integer> unavailableHosts = new HashSet<>();
     final Interpreter interpreter;
     CompletableFuture<Boolean> faultApplication = CompletableFuture.completedFuture(true);
+    CompletableFuture<Boolean> clockShift = CompletableFuture.completedFuture(true);
     int connectionCount = 2;
     boolean isCompleted;
     private long messageCount;
@@ -328,6 +329,18 @@ final class FakeCell implements Cell, Interception {
     @Override
     public CellFault withholdAck(Sender sender, int step, PendingResponse ack) {
         return injectFault("withhold " + sender.host(), sender.host());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> shiftHostClock(int host, Duration offset) {
+        calls.add("shift %d by %d ms".formatted(host, offset.toMillis()));
+        return clockShift;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> shiftAllClocks(Duration offset, Duration delay) {
+        calls.add("shift all by %d h after %d ms".formatted(offset.toHours(), delay.toMillis()));
+        return clockShift;
     }
 
     @Override

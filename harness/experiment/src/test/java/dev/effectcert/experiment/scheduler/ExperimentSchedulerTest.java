@@ -204,6 +204,29 @@ class ExperimentSchedulerTest {
     }
 
     @Test
+    void shouldRunOneClockFaultAtATimeEvenIfItsAgentIsDropped() {
+        ScriptedRun run = new ScriptedRun(Profiles.parseYaml("test", "experiments: {filter: clock}"), null);
+        do {
+            run.advanceAgent(1, List.of());
+        } while (run.runningJobsByAgent.get(1).stream().noneMatch(Job::needsClockCell));
+        run.advanceAgent(0, List.of());
+
+        assertThat(run.runningJobsByAgent.values().stream()
+                        .flatMap(List::stream)
+                        .filter(Job::needsClockCell))
+                .hasSize(1);
+
+        // An agent starts a cell for each queued job.
+        assertThat(run.scheduler
+                        .exchangeJobs(new JobSource.Request(1, run.sequence++, List.of(), 1000))
+                        .queuedCount())
+                .isZero();
+
+        run.scheduler.dropAgent(1);
+        assertThat(run.finishRun(0)).hasSize(10);
+    }
+
+    @Test
     void shouldRunOnlyExperimentsThatMatchFilter() {
         Profile profile = Profiles.parseYaml("test", "experiments: {filter: '3-step.*pause the host'}");
 

@@ -28,6 +28,10 @@ public enum ActionKind {
     EXHAUST_RETRIES("answer 503 until the retries run out"),
     WITHHOLD_ACK("withhold the ack"),
     WITHHOLD_ALL_ACKS("withhold every ack until the retries run out"),
+    SKEW_CLOCK_AHEAD("set the host's wall clock ahead"),
+    SKEW_CLOCK_BEHIND("set the host's wall clock back"),
+    JUMP_WALL_CLOCKS("move all wall clocks a day ahead"),
+    JUMP_ALL_CLOCKS("move all wall and monotonic clocks at least a day ahead"),
     SUBMIT_AGAIN("submit the workflow to every host"),
     DISPATCH_TO_RIVALS("dispatch the workflow to every host"),
     SEND_SIGNAL("send the signal to every host"),
@@ -44,5 +48,17 @@ public enum ActionKind {
     /** Returns an imperative clause. */
     public String describeAction() {
         return description;
+    }
+
+    public ClockMode getClockMode() {
+        return switch (this) {
+            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, JUMP_WALL_CLOCKS -> ClockMode.WALL;
+            case JUMP_ALL_CLOCKS -> ClockMode.WALL_AND_MONOTONIC;
+            default -> ClockMode.REAL;
+        };
+    }
+
+    public boolean isClockJump() {
+        return this == JUMP_WALL_CLOCKS || this == JUMP_ALL_CLOCKS;
     }
 }

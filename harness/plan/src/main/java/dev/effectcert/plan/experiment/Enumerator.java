@@ -53,6 +53,7 @@ public final class Enumerator {
             return CapabilityEnumerator.listExperiments(manifest, trace, /* isRequired= */ false);
         }
         return Stream.of(
+                        ClockExperiments.listExperiments(manifest, trace).stream(),
                         listReturnsToOwner(manifest, trace).stream(),
                         new PairSampler(new ActionCatalog(manifest), seed, pairsPerFault).samplePairs(trace).stream(),
                         listSingles(manifest, trace).stream().filter(experiment -> !isRequired(experiment, trace)))
@@ -186,12 +187,12 @@ public final class Enumerator {
     }
 
     /** The host stays down if another can take over, since a race of restart and takeover would vary the points. */
-    private static Injection createCrash(Manifest manifest, Point point) {
+    static Injection createCrash(Manifest manifest, Point point) {
         boolean hasTakeover = manifest.timings().takeoverTimeout() != null;
         return new Injection(point, ActionKind.CRASH_HOST, hasTakeover ? Release.COMPLETION : Release.AT_ONCE);
     }
 
-    private static Experiment createExperiment(WorkflowShape workflow, Injection... injections) {
+    static Experiment createExperiment(WorkflowShape workflow, Injection... injections) {
         return new Experiment(workflow, Precondition.NONE, List.of(injections));
     }
 }

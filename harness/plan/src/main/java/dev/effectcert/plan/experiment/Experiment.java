@@ -4,6 +4,7 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.Capability;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** One workflow and the faults that it meets, in order. It runs on any cell of its engine, without a trace. */
@@ -30,6 +31,13 @@ public record Experiment(WorkflowShape workflow, Precondition precondition, List
         return capability == Capability.STEP_RETRIES
                 ? injections.stream().anyMatch(injection -> injection.action() == ActionKind.FAIL_BODY)
                 : waitKind != null && waitKind.getCapability() == capability;
+    }
+
+    public Optional<ActionKind> findClockAction() {
+        return injections.stream()
+                .map(Injection::action)
+                .filter(action -> action.getClockMode() != ClockMode.REAL)
+                .findFirst();
     }
 
     /** Returns one sentence. */

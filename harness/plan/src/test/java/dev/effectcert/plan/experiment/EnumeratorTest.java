@@ -49,6 +49,19 @@ class EnumeratorTest {
     }
 
     @Test
+    void shouldPairClockFaultsWithNoHoldThatEndsALease() {
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
+                .noneMatch(experiment -> experiment.findClockAction().isPresent());
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 100))
+                .filteredOn(experiment -> experiment.findClockAction().isPresent())
+                .flatMap(experiment -> experiment.injections().stream()
+                        .skip(1)
+                        .map(Injection::action)
+                        .toList())
+                .containsOnly(ActionKind.CRASH_HOST, ActionKind.RESTART_OTHER_HOST, ActionKind.HOLD_STEP);
+    }
+
+    @Test
     void shouldNotRequireFaultsOnHiddenTraffic() {
         Trace hidden = new Trace(TRACE.base(), POINTS, false, false);
 

@@ -10,6 +10,8 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
+import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
@@ -27,8 +29,11 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.protocol.config.Durations;
 import dev.effectcert.report.text.StepEvent.Kind;
 import dev.effectcert.verdict.text.Messages;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +126,14 @@ final class FaultDescriber {
                                         held.fromHost() ? "the request" : "the reply to",
                                         quoteText(held.shape()),
                                         formatNanos(held.durationNs())));
+            case ClocksShifted shift ->
+                new EventText(
+                        shift.host() < 0 ? List.of() : List.of(shift.host()),
+                        Kind.FAULT,
+                        "clock",
+                        describeShift(shift));
+            case ClockShiftMissed miss ->
+                new EventText(Kind.DETAIL, "no fault", "no clock fault counts: " + miss.cause());
             case ServiceExited exit ->
                 new EventText(
                         SERVICES,
@@ -132,6 +145,16 @@ final class FaultDescriber {
             case ServiceReady ready ->
                 new EventText(SERVICES, Kind.NEUTRAL, "ready", "service " + ready.service() + " is ready");
         };
+    }
+
+    static String describeShift(ClocksShifted shift) {
+        if (shift.offsetNs() == 0) {
+            return "had its wall clock corrected";
+        }
+        String distance =
+                Durations.format(Duration.ofNanos(shift.offsetNs()).abs().truncatedTo(ChronoUnit.MILLIS))
+                        + (shift.offsetNs() < 0 ? " back" : " ahead");
+        return (shift.host() < 0 ? "all clocks jumped " : "had its wall clock set ") + distance;
     }
 
     static String formatFault(Fault fault) {

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
@@ -117,6 +118,7 @@ public final class StepNarrator {
             case FaultStarted started -> describeFault(event, plan.getFaults().get(started.fault()));
             case HostExited exit when !exit.requested() -> "exited by itself";
             case ServiceExited exit -> "service " + exit.service() + " exited by itself";
+            case ClocksShifted shift -> FaultDescriber.describeShift(shift);
             case ConnectionsReset _ -> "had a connection reset";
             case MessageHeld held
             when isLong(held.durationNs()) ->

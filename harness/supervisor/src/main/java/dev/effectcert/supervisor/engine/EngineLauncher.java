@@ -1,8 +1,10 @@
 package dev.effectcert.supervisor.engine;
 
+import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.manifest.Placeholders;
+import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.supervisor.sandbox.Sandbox;
@@ -18,6 +20,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** The only class that starts an engine's code. Closing it kills every process that it started. Thread-safe. */
 public final class EngineLauncher implements AutoCloseable {
@@ -28,6 +31,7 @@ public final class EngineLauncher implements AutoCloseable {
     private final Sandbox sandbox;
     private final int hostCount;
     private final Set<ProcessGroup> processes = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable ProcessClocks clocks;
     private volatile boolean closed;
 
     public EngineLauncher(Path buildDirectory, RunDirectory runDirectory, Sandbox sandbox, int hostCount) {
@@ -39,6 +43,13 @@ public final class EngineLauncher implements AutoCloseable {
 
     public Network getNetwork() {
         return sandbox.getNetwork();
+    }
+
+    /** Preloads the libfaketime {@code library} into each process that starts from now on. */
+    public ProcessClocks enableClockShifts(Path library, ClockMode mode) {
+        ProcessClocks openedClocks = runDirectory.openClocks(library, mode);
+        clocks = openedClocks;
+        return openedClocks;
     }
 
     /** Blocks while the build's images are unpacked, which must not count towards a {@code startTimeout}. */
@@ -93,7 +104,7 @@ public final class EngineLauncher implements AutoCloseable {
     }
 
     /** In a sandbox, the leader of {@code group} is the agent's own shell. */
-    private List<Path> listEngineProcesses(ProcessGroup group) {
+    List<Path> listEngineProcesses(ProcessGroup group) {
         return group.listProcessDirectories().stream()
                 .filter(directory ->
                         sandbox.equals(Sandbox.UNCONFINED) || !directory.endsWith(Long.toString(group.getPid())))
@@ -114,6 +125,9 @@ public final class EngineLauncher implements AutoCloseable {
         Map<String, String> environment = sandbox.createBaseEnvironment(command.image());
         command.environment().forEach((key, value) -> environment.put(key, Placeholders.expandText(value, variables)));
         environment.putAll(variables);
+        if (clocks != null) {
+            clocks.extendEnvironment(name, environment);
+        }
         List<String> arguments = command.command().stream()
                 .map(argument -> Placeholders.expandText(argument, variables))
                 .toList();

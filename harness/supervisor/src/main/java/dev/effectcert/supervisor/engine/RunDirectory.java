@@ -1,6 +1,8 @@
 package dev.effectcert.supervisor.engine;
 
+import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.sandbox.SandboxPaths;
@@ -120,6 +122,10 @@ public final class RunDirectory implements AutoCloseable {
     @Override
     public void close() throws IOException {
         PathUtils.deleteDirectory(root);
+    }
+
+    ProcessClocks openClocks(Path library, ClockMode mode) {
+        return new ProcessClocks(library, data, root, mode);
     }
 
     Path createDataDirectory(String processName) {

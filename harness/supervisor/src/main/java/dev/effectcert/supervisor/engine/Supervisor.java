@@ -4,7 +4,9 @@ import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import dev.effectcert.transport.PortReservation;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -102,6 +104,15 @@ public abstract class Supervisor implements AutoCloseable {
     /** Returns the latest incarnation, which may have exited. */
     public Incarnation getIncarnation() {
         return Objects.requireNonNull(current, "the process was never started");
+    }
+
+    public String getProcessName() {
+        return getIncarnation().getCommand().processName();
+    }
+
+    /** Lists the directories in /proc of the engine's own processes in the latest incarnation. */
+    public List<Path> listProcessDirectories() {
+        return launcher.listEngineProcesses(getIncarnation().getProcess());
     }
 
     /** Kills the process and prevents restarts. */

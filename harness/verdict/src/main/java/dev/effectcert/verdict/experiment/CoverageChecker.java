@@ -198,7 +198,8 @@ final class CoverageChecker {
                         .filter(entry -> entry.attempt().needsRetry())
                         .count(),
                 traces.stream().anyMatch(trace -> !trace.workflowVisible()),
-                traces.stream().anyMatch(Trace::dispatchDiffers));
+                traces.stream().anyMatch(Trace::dispatchDiffers),
+                ClockCoverage.listClockFaults(results));
     }
 
     private <E extends Event> List<Recorded<E>> listEvents(Class<E> type) {

@@ -1,0 +1,81 @@
+package dev.effectcert.supervisor.clock;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.effectcert.plan.experiment.ClockMode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ProcessClocksTest {
+    /** Uses both kinds of timed wait that libfaketime can break, and prints how its clocks have moved. */
+    private static final String SCRIPT = """
+            import select, threading, time
+            wall, monotonic = time.time(), time.monotonic()
+            time.sleep(0.01)
+            threading.Event().wait(0.01)
+            print("ready", flush=True)
+            while abs(time.time() - wall) < 3000:
+                select.select([], [], [], 0.01)
+            print(round((time.time() - wall) / 3600), time.monotonic() - monotonic > 3000)
+            """;
+
+    @TempDir
+    Path directory;
+
+    private final List<Process> processes = new ArrayList<>();
+
+    @AfterEach
+    void killProcesses() {
+        processes.forEach(Process::destroyForcibly);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WALL, 24, 24 False", "WALL, -1, -1 False", "WALL_AND_MONOTONIC, 24, 24 True"})
+    void shouldShiftTheClocksOfItsModeAndProveIt(ClockMode mode, int offsetHours, String expectedOutput)
+            throws IOException {
+        ProcessClocks clocks = openClocks(mode);
+        ProcessBuilder builder = new ProcessBuilder("python3", "-c", SCRIPT);
+        clocks.extendEnvironment("host", builder.environment());
+        Process process = startScript(builder);
+        assertThat(clocks.lacksLibrary(Path.of("/proc/" + process.pid()))).isFalse();
+
+        clocks.setOffset("host", Duration.ofHours(offsetHours));
+
+        assertThat(process.inputReader(UTF_8).readLine()).isEqualTo(expectedOutput);
+        assertThat(clocks.hasSeenOffset("host")).isTrue();
+    }
+
+    @Test
+    void shouldProveNothingForAProcessWithoutTheLibrary() throws IOException {
+        ProcessClocks clocks = openClocks(ClockMode.WALL);
+        clocks.setOffset("host", Duration.ofDays(1));
+
+        Process process = startScript(new ProcessBuilder("python3", "-c", SCRIPT));
+
+        assertThat(clocks.lacksLibrary(Path.of("/proc/" + process.pid()))).isTrue();
+        assertThat(clocks.hasSeenOffset("host")).isFalse();
+    }
+
+    private ProcessClocks openClocks(ClockMode mode) {
+        assumeTrue(Libfaketime.findLibrary().isPresent(), "libfaketime is not installed");
+        return new ProcessClocks(Libfaketime.findLibrary().orElseThrow(), directory, directory, mode);
+    }
+
+    private Process startScript(ProcessBuilder builder) throws IOException {
+        processes.add(builder.redirectErrorStream(true).start());
+        assertThat(processes.getLast().inputReader(UTF_8).readLine()).isEqualTo("ready");
+        return processes.getLast();
+    }
+}

@@ -1,0 +1,39 @@
+package dev.effectcert.verdict.experiment;
+
+import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.ClockMode;
+import dev.effectcert.verdict.Coverage.ClockFault;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Derives which clock faults a run covered. */
+final class ClockCoverage {
+    private ClockCoverage() {}
+
+    static List<ClockFault> listClockFaults(Collection<ExperimentResult> results) {
+        return Stream.of(ActionKind.values())
+                .filter(action -> action.getClockMode() != ClockMode.REAL)
+                .map(action -> countClockFault(
+                        action,
+                        results.stream()
+                                .filter(result ->
+                                        result.experiment().findClockAction().orElse(null) == action)
+                                .toList()))
+                .toList();
+    }
+
+    private static ClockFault countClockFault(ActionKind action, List<ExperimentResult> results) {
+        int landedCount =
+                (int) results.stream().filter(ExperimentResult::hasLanded).count();
+        String cause = results.stream()
+                .flatMap(result -> result.attempts().stream())
+                .flatMap(entry -> entry.attempt().records().stream())
+                .flatMap(record ->
+                        record.event() instanceof ClockShiftMissed miss ? Stream.of(miss.cause()) : Stream.empty())
+                .findFirst()
+                .orElse(results.isEmpty() ? "no such experiment was planned" : "no such experiment landed");
+        return new ClockFault(action, landedCount, landedCount > 0 ? null : cause);
+    }
+}
