@@ -3,7 +3,7 @@ version: 0.1.0
 guarantee: exactly-once
 # The AOT cache is left out: it is specific to one JVM, and it would change the build digest at each build.
 files: [jvm.args, host.args, store.args, target/reference.jar, target/lib]
-capabilities: [parallel-branches]
+capabilities: [parallel-branches, step-retries, timers, signals, schedules]
 timings:
   takeoverTimeout: 1.5s
   recoveryDeadline: 10s

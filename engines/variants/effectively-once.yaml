@@ -2,7 +2,7 @@
 name: effectively-once
 guarantee: effectively-once
 files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
-capabilities: [parallel-branches]
+capabilities: [parallel-branches, step-retries, timers, signals, schedules]
 timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
 host:
   command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,

@@ -59,6 +59,10 @@ engines:
   - {engine: "reference:read-as-of-local-time", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/read-as-of-local-time.json}
   - {engine: "reference:hourly-rescuer", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/hourly-rescuer.json}
   - {engine: "reference:monotonic-rescuer", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/monotonic-rescuer.json}
+  - {engine: "reference:effectively-once-unrenewed-retry", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/effectively-once-unrenewed-retry.json}
+  - {engine: "reference:copied-timer", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/copied-timer.json}
+  - {engine: "reference:signal-resumes-running-step", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/signal-resumes-running-step.json}
+  - {engine: "reference:effectively-once-forgotten-ticks", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/effectively-once-forgotten-ticks.json}
   - {engine: "reference:recovery-without-payload", outcome: blocked, requirement: delivery-works, reason: payload-altered}
   - {engine: "reference:no-delivery", outcome: blocked, requirement: delivery-works, reason: nothing-delivered}
   - {engine: "reference:no-probe", outcome: blocked, requirement: race-proven, reason: claim-not-probed}

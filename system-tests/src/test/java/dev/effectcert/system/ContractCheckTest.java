@@ -24,6 +24,10 @@ class ContractCheckTest {
         assertThat(runCommand(directory, "check reference", 0).readStdout())
                 .contains(
                         "ok       parallel-branches",
+                        "ok       step-retries",
+                        "ok       timers",
+                        "ok       signals",
+                        "ok       schedules",
                         "ok       execution-id",
                         "ok       service-restart",
                         "ok       graceful-stop",

@@ -5,6 +5,7 @@ import dev.effectcert.reference.host.Claimer;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.host.ReferenceHost;
 import dev.effectcert.reference.host.StepRunner;
+import dev.effectcert.reference.host.TickScheduler;
 import dev.effectcert.sdk.EngineHost;
 import dev.effectcert.sdk.HostEnvironment;
 import dev.effectcert.sdk.HostServer;
@@ -69,6 +70,10 @@ public final class VariantHost {
             Map.entry("hourly-rescuer", ClockRunners.HourlyRescuer::createOnWallClock),
             Map.entry("monotonic-rescuer", ClockRunners.HourlyRescuer::createOnMonotonicClock),
             Map.entry("checking-rescuer", ClockRunners.CheckingRescuer::new),
+            Map.entry("unrenewed-retry", CapabilityDefects.UnrenewedRetry::new),
+            Map.entry("copied-timer", CapabilityDefects.CopiedTimer::new),
+            Map.entry("signal-resumes-running-step", CapabilityDefects.SignalResumesRunningStep::new),
+            Map.entry("forgotten-ticks", CapabilityDefects.ForgottenTicks::new),
             Map.entry("send-then-record", HonestRunners.SendThenRecord::new),
             Map.entry("derived-execution-id", IdentityDefects.DerivedExecutionId::new),
             Map.entry("rare-rerun", RareRerun::new),
@@ -104,7 +109,8 @@ public final class VariantHost {
         ReferenceHost host = new ReferenceHost(
                 context,
                 findPart(parts, Claimer.class).orElse(new Claimer(context)),
-                Noise.addLongPoll(context, findPart(parts, StepRunner.class).orElse(new StepRunner(context))));
+                Noise.addLongPoll(context, findPart(parts, StepRunner.class).orElse(new StepRunner(context))),
+                findPart(parts, TickScheduler.class).orElse(new TickScheduler()));
         Runtime.getRuntime().addShutdownHook(new Thread(host::close));
         EngineHost extended = findPart(parts, HostExtension.class)
                 .map(extension -> extension.extendHost(host))

@@ -6,6 +6,8 @@ import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.text.Formats;
 import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,8 +66,13 @@ final class Exclusions {
         if (manifest.services().isEmpty()) {
             exclusions.add("Faults of a store or of the links to it: the manifest declares no service.");
         }
-        if (!manifest.capabilities().contains(Capability.PARALLEL_BRANCHES)) {
-            exclusions.add("Parallel branches: the manifest does not declare them.");
+        for (RequirementResult row : verdict.requirements()) {
+            String feature = Formats.capitalizeText(row.id().getCode().replace('-', ' '));
+            if (row.reason() == Reason.CAPABILITY_NOT_DECLARED) {
+                exclusions.add(feature + ": the manifest does not declare them.");
+            } else if (row.reason() == Reason.CAPABILITY_NOT_TESTED) {
+                exclusions.add(feature + ": the profile selects no experiment on them.");
+            }
         }
         if (!manifest.capabilities().contains(Capability.PEER_LINKS)) {
             exclusions.add("Faults of links between hosts: the manifest does not declare any.");

@@ -222,6 +222,7 @@ public enum Reason {
     AVOIDABLE_REPEAT(
             MET, "A step ran again after a loss that left its executor the lease, so a retry would have sufficed.", ""),
     NOT_REPLAYED(INAPPLICABLE, "A replay of one experiment does not test this requirement.", ""),
+    CAPABILITY_NOT_TESTED(INAPPLICABLE, "The profile selects no experiment on the capability.", ""),
     CAPABILITY_NOT_DECLARED(INAPPLICABLE, "The manifest does not declare the capability.", "");
 
     private static final class Advice {

@@ -1,6 +1,9 @@
 package dev.effectcert.verdict;
 
+import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.text.Messages;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The fixed set of requirements. A verdict has one row for each, in this order. */
 public enum Requirement {
@@ -16,13 +19,30 @@ public enum Requirement {
     CRASH_RECOVERY("Enough crashes hit a step in flight, and the workflows of those steps completed."),
     PAUSE_RECOVERY("Enough pauses hit a step in flight, and the workflows of those steps completed."),
     PARTITION_RECOVERY("Enough partitions hit a step in flight, and the workflows of those steps completed."),
-    PARALLEL_BRANCHES("A branch delivered while its sibling was running, and no step of that workflow ran again."),
+    PARALLEL_BRANCHES(
+            "A branch delivered while its sibling was running, and no step of that workflow ran again.",
+            Capability.PARALLEL_BRANCHES),
+    STEP_RETRIES("Steps whose body failed were retried, and kept the guarantee under faults.", Capability.STEP_RETRIES),
+    TIMERS("Workflows with a timer kept the guarantee under faults.", Capability.TIMERS),
+    SIGNALS("Workflows that await a signal kept the guarantee under faults.", Capability.SIGNALS),
+    SCHEDULES("Schedules kept ticking, and their ticks kept the guarantee under faults.", Capability.SCHEDULES),
     BOUNDED_REDELIVERY("Attempts ended by themselves, within the declared redeliveryHorizon.");
 
     private final String condition;
+    private final @Nullable Capability capability;
 
     Requirement(String condition) {
+        this(condition, null);
+    }
+
+    Requirement(String condition, @Nullable Capability capability) {
         this.condition = condition;
+        this.capability = capability;
+    }
+
+    /** Returns the capability without which this requirement is inapplicable. */
+    public Optional<Capability> findCapability() {
+        return Optional.ofNullable(capability);
     }
 
     /** Returns the sentence that is true when this requirement is met. */

@@ -28,12 +28,15 @@ import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the records of one cell to a passing run. The cell has the number of its agent, and each call takes 10 ms. */
 final class CellScript {
@@ -61,7 +64,11 @@ final class CellScript {
     }
 
     static History createHistory(Guarantee guarantee, int cellAgentCount) {
-        ObjectNode run = Json.MAPPER.valueToTree(History.create(guarantee).run);
+        return createHistory(History.create(guarantee).run.manifest(), cellAgentCount);
+    }
+
+    static History createHistory(Manifest manifest, int cellAgentCount) {
+        ObjectNode run = Json.MAPPER.valueToTree(History.create(manifest).run);
         run.withObject("profile")
                 .putPOJO("experiments", Profiles.load(Profiles.THOROUGH).experiments());
         run.put("agentCount", 2 + cellAgentCount);
@@ -104,10 +111,15 @@ final class CellScript {
 
     /** The workflow has one step, whose index is the workflow's. */
     CellScript submitWorkflow() {
+        return submitWorkflow(null);
+    }
+
+    CellScript submitWorkflow(@Nullable WaitKind waitKind) {
         int index = workflowCount++;
         return addEvents(
                 new WorkflowDeclared(
-                        new PlannedWorkflow(index, PlannedWorkflow.Purpose.SCENARIO, agent, 0, index, 1, false, false),
+                        new PlannedWorkflow(
+                                index, PlannedWorkflow.Purpose.SCENARIO, agent, 0, index, 1, false, false, waitKind),
                         "workflow" + index,
                         List.of()),
                 new WorkflowSubmitted(index, 0));

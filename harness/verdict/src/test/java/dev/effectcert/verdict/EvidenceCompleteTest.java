@@ -83,6 +83,7 @@ class EvidenceCompleteTest {
         history.scriptScenario(Scenario.Kind.SLOW_STEP);
         history.removeEvents(FaultSkipped.class, _ -> true);
         assertThat(history.judgeRun().requirements())
+                .filteredOn(result -> result.reason() != Reason.CAPABILITY_NOT_DECLARED)
                 .extracting(RequirementResult::reason)
                 .containsOnly(Reason.LIMIT_EXCEEDED);
         assertThat(history.judgeRun().getResult(NO_LOST_EFFECT).findings())
@@ -102,8 +103,8 @@ class EvidenceCompleteTest {
 
         history.removeStream(new StreamId(1, 0, 0));
         assertThat(history.judgeRun().outcome()).isEqualTo(Outcome.FAIL);
+        assertThat(history.judgeRun().requirements()).noneMatch(result -> result.status() == Status.MET);
         assertThat(history.judgeReasons())
-                .hasSize(Requirement.values().length)
                 .containsEntry(SINGLE_EFFECT, REPEATED_EFFECT)
                 .containsEntry(NO_LOST_EFFECT, EVIDENCE_INCOMPLETE);
     }
@@ -134,6 +135,7 @@ class EvidenceCompleteTest {
         Verdict verdict = Judge.judgeEvidence(new MemoryEvidence(history.run, Map.of()));
 
         assertThat(verdict.requirements())
+                .filteredOn(result -> result.reason() != Reason.CAPABILITY_NOT_DECLARED)
                 .extracting(RequirementResult::reason)
                 .containsOnly(STREAM_DEFECTIVE, EVIDENCE_INCOMPLETE);
         assertThat(verdict.getResult(EVIDENCE_COMPLETE).findings().getFirst().message())
@@ -148,7 +150,10 @@ class EvidenceCompleteTest {
         Verdict verdict = history.addEvents(0, 0, new PhaseAbandoned(Phase.LOAD, "no progress"))
                 .addEvents(0, 1, new PhaseAbandoned(Phase.HOSTS, "host 4 exited\nwith code 127"))
                 .judgeRun();
-        assertThat(verdict.requirements()).extracting(RequirementResult::reason).containsOnly(ENGINE_NOT_STARTED);
+        assertThat(verdict.requirements())
+                .filteredOn(result -> result.reason() != Reason.CAPABILITY_NOT_DECLARED)
+                .extracting(RequirementResult::reason)
+                .containsOnly(ENGINE_NOT_STARTED);
         assertThat(verdict.getResult(NO_LOST_EFFECT).findings())
                 .extracting(Finding::message)
                 .containsExactly("Agent 1 abandoned the hosts phase: host 4 exited with code 127");
@@ -236,10 +241,12 @@ class EvidenceCompleteTest {
                 return Optional.empty();
             }
         });
-        assertThat(verdict.requirements()).allSatisfy(result -> {
-            assertThat(result.reason()).isEqualTo(CHECKER_FAILED);
-            assertThat(result.findings().getFirst().message()).contains("changed between passes");
-        });
+        assertThat(verdict.requirements())
+                .filteredOn(result -> result.reason() != Reason.CAPABILITY_NOT_DECLARED)
+                .allSatisfy(result -> {
+                    assertThat(result.reason()).isEqualTo(CHECKER_FAILED);
+                    assertThat(result.findings().getFirst().message()).contains("changed between passes");
+                });
     }
 
     @Test

@@ -62,7 +62,8 @@ final class History {
     }
 
     static History create(Guarantee guarantee) {
-        return create(Runs.createManifest(guarantee, Runs.TAKEOVER_TIMEOUT, Capability.values()));
+        return create(Runs.createManifest(
+                guarantee, Runs.TAKEOVER_TIMEOUT, Capability.PARALLEL_BRANCHES, Capability.PEER_LINKS));
     }
 
     static History create(Manifest manifest) {

@@ -51,7 +51,9 @@ class JudgeTest {
         Verdict verdict = History.create(guarantee).judgeRun();
 
         assertThat(verdict.requirements())
+                .filteredOn(result -> result.reason() != Reason.CAPABILITY_NOT_DECLARED)
                 .containsExactlyElementsOf(Stream.of(Requirement.values())
+                        .filter(id -> id.findCapability().isEmpty() || id == PARALLEL_BRANCHES)
                         .map(id -> new RequirementResult(id, Status.MET, SATISFIED, id.getCondition(), 0, List.of()))
                         .toList());
         assertThat(verdict.outcome().getExitCode()).isZero();
@@ -120,7 +122,7 @@ class JudgeTest {
                                 RunHistory.scanEvidence(History.create().toEvidence(), run.createPlan()), (_, _) -> {})
                         .createResults())
                 .extracting(RequirementResult::reason)
-                .containsOnly(NOT_JUDGED);
+                .containsOnly(NOT_JUDGED, Reason.CAPABILITY_NOT_DECLARED);
     }
 
     @Test

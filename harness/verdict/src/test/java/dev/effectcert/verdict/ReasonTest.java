@@ -130,6 +130,7 @@ class ReasonTest {
                 "EXPLAINED_REPEAT",
                 "AVOIDABLE_REPEAT",
                 "CAPABILITY_NOT_DECLARED",
+                "CAPABILITY_NOT_TESTED",
                 "EVIDENCE_INCOMPLETE",
                 "RACERS_DISAGREE"
             })
@@ -261,6 +262,7 @@ class ReasonTest {
                     EXPERIMENT_NOT_LANDED,
                     NOT_JUDGED,
                     NOT_REPLAYED,
+                    CAPABILITY_NOT_TESTED,
                     EXPLAINED_REPEAT,
                     AVOIDABLE_REPEAT,
                     CAPABILITY_NOT_DECLARED,

@@ -40,6 +40,9 @@ final class RunComparison {
                 List.of(name, field.apply(before).toString(), field.apply(after).toString())));
 
         List<String> changes = Stream.of(Requirement.values())
+                // A verdict of an earlier release lacks some rows.
+                .filter(id -> Stream.of(before, after)
+                        .allMatch(verdict -> verdict.requirements().stream().anyMatch(row -> row.id() == id)))
                 .filter(id ->
                         before.getResult(id).reason() != after.getResult(id).reason())
                 .map(id -> "  %s: %s -> %s\n"

@@ -16,6 +16,7 @@ import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -41,6 +42,10 @@ final class CheckDriver {
         T callHost(HostClient client) throws HostCallException;
     }
 
+    interface HostRequest {
+        void sendRequest(HostClient client) throws HostCallException;
+    }
+
     CheckDriver(CheckDeployment deployment, EventLog log) {
         this.deployment = deployment;
         this.log = log;
@@ -50,11 +55,18 @@ final class CheckDriver {
 
     /** Creates a workflow with one step for each entry of {@code dependencies}. */
     TestWorkflow createWorkflow(List<List<Integer>> dependencies, int gatedIndex, boolean awaitsDispatch) {
+        return createWorkflow(
+                dependencies.size(),
+                (index, token) -> new Step(token, PAYLOAD, dependencies.get(index), index == gatedIndex),
+                awaitsDispatch);
+    }
+
+    /** {@code stepFactory} takes the index and the token of a step. */
+    TestWorkflow createWorkflow(int length, BiFunction<Integer, String, Step> stepFactory, boolean awaitsDispatch) {
         int firstStep = stepCount;
-        stepCount += dependencies.size();
-        List<Step> steps = IntStream.range(0, dependencies.size())
-                .mapToObj(index -> new Step(
-                        tokens.mintToken(firstStep + index), PAYLOAD, dependencies.get(index), index == gatedIndex))
+        stepCount += length;
+        List<Step> steps = IntStream.range(0, length)
+                .mapToObj(index -> stepFactory.apply(index, tokens.mintToken(firstStep + index)))
                 .toList();
         int index = workflows.size();
         workflows.add(new TestWorkflow(
@@ -72,8 +84,16 @@ final class CheckDriver {
     }
 
     void startWorkflow(int host, TestWorkflow workflow) {
-        retryCall(host, "Respond with 2xx once the workflow is durable, also if its workflowId exists.", client -> {
-            client.startWorkflow(workflow.definition());
+        sendRequest(
+                host,
+                "Respond with 2xx once the workflow is durable, also if its workflowId exists.",
+                client -> client.startWorkflow(workflow.definition()));
+    }
+
+    /** Repeats {@code request} until it succeeds. On timeout, the violation's message ends with {@code advice}. */
+    void sendRequest(int host, String advice, HostRequest request) {
+        retryCall(host, advice, client -> {
+            request.sendRequest(client);
             return true;
         });
     }

@@ -21,6 +21,7 @@ final class CheckHooks implements GatewayHooks {
     private final Map<Integer, CompletableFuture<Boolean>> gateOpenings = new ConcurrentHashMap<>();
     private final Map<Integer, List<GateEntered>> gateEntries = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<PendingResponse>> awaitedAcks = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> bodyFailureCounts = new ConcurrentHashMap<>();
     private volatile @Nullable Races races;
 
     /** The races need the gateway, which needs its hooks. They are bound before any credential is issued. */
@@ -35,6 +36,12 @@ final class CheckHooks implements GatewayHooks {
     /** Completes with the response to the next attempt of {@code step}, which the caller must end. */
     CompletableFuture<PendingResponse> holdNextAck(int step) {
         return awaitedAcks.computeIfAbsent(step, _ -> new CompletableFuture<>());
+    }
+
+    /** Fails the first {@code failureCount} bodies of {@code step}, and opens its gate for the others. */
+    void failBodies(int step, int failureCount) {
+        bodyFailureCounts.put(step, failureCount);
+        openGate(step);
     }
 
     List<GateEntered> listGateEntries(int step) {
@@ -70,7 +77,8 @@ final class CheckHooks implements GatewayHooks {
         gateEntries
                 .computeIfAbsent(step, _ -> new CopyOnWriteArrayList<>())
                 .add(new GateEntered(step, sender, executionId));
-        var _ = getGateOpening(step).thenRun(response::sendResponse);
+        boolean mustFail = listGateEntries(step).size() <= bodyFailureCounts.getOrDefault(step, 0);
+        var _ = getGateOpening(step).thenRun(mustFail ? response::failBody : response::sendResponse);
     }
 
     private CompletableFuture<Boolean> getGateOpening(int step) {

@@ -95,6 +95,9 @@ public final class ContractCheck {
         if (plan.getManifest().capabilities().contains(Capability.PARALLEL_BRANCHES)) {
             runPart("parallel-branches", "gate", steps::checkParallelBranches);
         }
+        new CapabilityChecks(plan.getManifest(), driver, hooks)
+                .listParts()
+                .forEach((part, check) -> runPart(part, "gate", check));
         runPart("host-restart", "status", () -> workflows.checkRestart(deployment::restartHosts));
         runPart("execution-id", "gate", () -> steps.checkExecutionId(deployment::restartHosts));
         runPart("service-restart", "host-restart", () -> workflows.checkRestart(deployment::restartServices));

@@ -102,7 +102,8 @@ final class CapabilityEnumerator {
     private static Stream<Injection> streamFaults(ActionCatalog catalog, Trace trace, Point... otherPoints) {
         return catalog.listInjections(trace.base().workflow(), listPoints(trace, otherPoints)).stream()
                 .filter(fault -> fault.release() != Release.NEXT_STEP_AT_GATE
-                        && fault.action() != ActionKind.DISPATCH_TO_RIVALS);
+                        && fault.action() != ActionKind.DISPATCH_TO_RIVALS
+                        && !Enumerator.hasEquivalentAtReply(fault));
     }
 
     private static List<Point> listPoints(Trace trace, Point... otherPoints) {

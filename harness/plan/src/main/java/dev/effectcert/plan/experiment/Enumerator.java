@@ -120,7 +120,7 @@ public final class Enumerator {
     }
 
     /** A fault on a process leaves nearly the same state at a request as at the neighbouring replies. */
-    private static boolean hasEquivalentAtReply(Injection injection) {
+    static boolean hasEquivalentAtReply(Injection injection) {
         return injection.point().kind() == Kind.REQUEST
                 && injection.action() != ActionKind.DELAY_MESSAGE
                 && injection.action() != ActionKind.DROP_MESSAGE;

@@ -89,6 +89,7 @@ public final class CheckerSuite {
         results.finishRow(Requirement.EVIDENCE_COMPLETE, new EvidenceCompleteChecker(history, controls)::checkRun);
 
         checkCells(source);
+        CapabilityRows.finishRows(plan.getProfile(), cells, results);
         if (history.run().replay() != null) {
             Stream.of(Requirement.values()).forEach(requirement -> results.finishRow(requirement, _ -> {}));
             return;

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.checker;
 
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
@@ -21,6 +22,7 @@ record GateChecker(RunHistory history) implements Checker {
         List<Recorded<GateEntered>> entries = step.listEvents(GateEntered.class);
         if (!entries.isEmpty()) {
             findEarlyEffect(step)
+                    .or(() -> findEffectOfFailedBody(step))
                     .or(() -> findEffectWithoutEntry(step, entries))
                     .or(() -> findEarlyCompletion(step, entries))
                     .ifPresent(findings);
@@ -31,10 +33,7 @@ record GateChecker(RunHistory history) implements Checker {
         for (Recorded<GateOpened> opening : step.listEvents(GateOpened.class)) {
             String id = opening.event().executionId();
             // Another run of the body may have sent under a reused id, which has its own reason.
-            boolean hasOneEntry = step.listEvents(GateEntered.class).stream()
-                            .filter(entry -> entry.event().executionId().equals(id))
-                            .count()
-                    == 1;
+            boolean hasOneEntry = hasOneEntry(step, id);
             for (Recorded<Attempt> attempt : step.getAttempts()) {
                 if (attempt.event().executionId().equals(id)
                         && (hasOneEntry
@@ -51,6 +50,30 @@ record GateChecker(RunHistory history) implements Checker {
             }
         }
         return Optional.empty();
+    }
+
+    /** A body that entered again under the same id may have lost the first response. */
+    private static Optional<Finding> findEffectOfFailedBody(StepRecords step) {
+        for (Recorded<BodyFailed> failure : step.listEvents(BodyFailed.class)) {
+            String id = failure.event().executionId();
+            Optional<Recorded<Attempt>> effect = step.findEvent(
+                    Attempt.class, attempt -> attempt.executionId().equals(id));
+            if (effect.isPresent() && hasOneEntry(step, id)) {
+                return Optional.of(Finding.createForStep(
+                        Reason.GATE_NOT_AWAITED,
+                        step.getStep(),
+                        "was sent by an execution that its gate had told to fail",
+                        List.of(failure.id(), effect.get().id())));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean hasOneEntry(StepRecords step, String executionId) {
+        return step.listEvents(GateEntered.class).stream()
+                        .filter(entry -> entry.event().executionId().equals(executionId))
+                        .count()
+                == 1;
     }
 
     /** The ids of gate entries say nothing about effects that have other ids. */

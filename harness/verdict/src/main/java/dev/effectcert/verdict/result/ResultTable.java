@@ -5,7 +5,6 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
-import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.FindingListener;
 import dev.effectcert.verdict.Reason;
@@ -69,7 +68,7 @@ public final class ResultTable {
     private final Map<Requirement, FindingCollector> rows = new EnumMap<>(Requirement.class);
     private final Set<Requirement> finishedRows = EnumSet.noneOf(Requirement.class);
     private final FindingListener listener;
-    private final Reason inapplicableReason;
+    private final Map<Requirement, Reason> inapplicableReasons = new EnumMap<>(Requirement.class);
     private final Optional<Finding> abandonment;
     private final Optional<Finding> skippedWork;
     /** The agent killed the engine, which voids the findings that rest on absence, as lost evidence does. */
@@ -79,7 +78,6 @@ public final class ResultTable {
 
     public ResultTable(RunHistory history, FindingListener listener) {
         this.listener = listener;
-        inapplicableReason = history.run().replay() == null ? Reason.CAPABILITY_NOT_DECLARED : Reason.NOT_REPLAYED;
         harnessStall = HarnessStalls.findLongStall(history);
         exceededLimit = history.log().listEvents(LimitExceeded.class).stream()
                 .findFirst()
@@ -94,6 +92,10 @@ public final class ResultTable {
         for (Requirement requirement : Requirement.values()) {
             if (isApplicable(requirement, history.run())) {
                 rows.put(requirement, new FindingCollector());
+            } else {
+                inapplicableReasons.put(
+                        requirement,
+                        history.run().replay() == null ? Reason.CAPABILITY_NOT_DECLARED : Reason.NOT_REPLAYED);
             }
         }
     }
@@ -102,8 +104,16 @@ public final class ResultTable {
         if (run.replay() != null) {
             return REPLAYED_REQUIREMENTS.contains(requirement);
         }
-        return requirement != Requirement.PARALLEL_BRANCHES
-                || run.manifest().capabilities().contains(Capability.PARALLEL_BRANCHES);
+        return requirement
+                .findCapability()
+                .map(run.manifest().capabilities()::contains)
+                .orElse(true);
+    }
+
+    /** Makes the row of a declared capability inapplicable. */
+    public void markUntested(Requirement requirement) {
+        rows.remove(requirement);
+        inapplicableReasons.putIfAbsent(requirement, Reason.CAPABILITY_NOT_TESTED);
     }
 
     private static Finding describeLimit(Recorded<LimitExceeded> record) {
@@ -198,7 +208,8 @@ public final class ResultTable {
     }
 
     private RequirementResult createResult(Requirement requirement) {
-        if (!rows.containsKey(requirement)) {
+        Reason inapplicableReason = inapplicableReasons.get(requirement);
+        if (inapplicableReason != null) {
             return new RequirementResult(
                     requirement,
                     Status.INAPPLICABLE,

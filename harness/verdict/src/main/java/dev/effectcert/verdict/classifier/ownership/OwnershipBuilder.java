@@ -193,7 +193,7 @@ final class OwnershipBuilder {
                 lifetime.maxNs(),
                 selectFirstDeadlineNs(
                         history.log().findCompletion(workflow).map(List::of).orElse(List.of()), agent),
-                selectFirstDeadlineNs(step.getDependentStarts(), agent),
+                precedesWait() ? -TimeRange.INFINITY_NS : selectFirstDeadlineNs(step.getDependentStarts(), agent),
                 attemptTimesNs,
                 heldMessages,
                 disturbances,
@@ -206,6 +206,11 @@ final class OwnershipBuilder {
         return step.findEvent(GateOpened.class, opening -> opening.executionId().equals(executionId))
                 .map(opening -> selectStartNs(opening, agent))
                 .orElse(-TimeRange.INFINITY_NS);
+    }
+
+    /** A wait for a timer, a signal or the next tick begins without a record, and settles a step as a dependent step does. */
+    private boolean precedesWait() {
+        return workflow.isSchedule() || (workflow.waitKind() != null && step.getStep() == workflow.firstStep());
     }
 
     /** A message that was held before the step was claimable matters only to a workflow lease that had not yet ended. */

@@ -1,0 +1,68 @@
+package dev.effectcert.plan.experiment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CapabilityEnumeratorTest {
+    private static final Manifest MANIFEST = Manifests.load(Path.of("../../engines/reference/engine.yaml"));
+    private static final Point WAKE_UP = new Point(Point.Kind.REPLY, 1, "wake ?", Point.Filter.NAMES_WORKFLOW);
+
+    @Test
+    void shouldTraceOnlyDeclaredCapabilities() {
+        Manifest timersOnly = Manifests.load(Path.of("../../engines/variants/copied-timer.yaml"));
+
+        assertThat(CapabilityEnumerator.listBases(timersOnly))
+                .map(base -> base.workflow().waitKind())
+                .containsExactly(WaitKind.SHORT_TIMER, WaitKind.LONG_TIMER);
+    }
+
+    @Test
+    void shouldRequireFaultsAtEachAddedMessageAndRepeatNoPlainExperiment() {
+        assertThat(CapabilityEnumerator.listBases(MANIFEST)).hasSize(5).allSatisfy(base -> {
+            List<Experiment> experiments = Enumerator.listRequired(MANIFEST, createTrace(base, true));
+
+            assertThat(experiments)
+                    .doesNotHaveDuplicates()
+                    .allMatch(experiment -> MANIFEST.capabilities().stream().anyMatch(experiment::usesCapability));
+            assertThat(experiments)
+                    .flatMap(Experiment::injections)
+                    .filteredOn(fault -> fault.point().equals(WAKE_UP))
+                    .map(Injection::action)
+                    .contains(ActionKind.DELAY_MESSAGE, ActionKind.CRASH_HOST);
+        });
+    }
+
+    @Test
+    void shouldMakeFaultsOnHiddenTrafficOptional() {
+        Trace hidden = createTrace(CapabilityEnumerator.listBases(MANIFEST).getLast(), false);
+
+        assertThat(Enumerator.listRequired(MANIFEST, hidden))
+                .flatMap(Experiment::injections)
+                .map(Injection::point)
+                .isNotEmpty()
+                .doesNotContain(WAKE_UP);
+        assertThat(Enumerator.listOptional(MANIFEST, hidden, 1, 1))
+                .flatMap(Experiment::injections)
+                .map(Injection::point)
+                .contains(WAKE_UP);
+    }
+
+    @Test
+    void shouldAwaitNoEventInSchedule() {
+        Experiment schedule = new Experiment(WorkflowShape.createWithWait(WaitKind.TICK), Precondition.NONE, List.of());
+
+        assertThat(Enumerator.listRequired(MANIFEST, createTrace(schedule, true)))
+                .flatMap(Experiment::injections)
+                .contains(new Injection(Point.WAIT, ActionKind.CRASH_ALL_HOSTS, Release.PAST_TIMEOUTS))
+                .noneMatch(fault -> fault.release().awaitsEvent());
+    }
+
+    private static Trace createTrace(Experiment base, boolean isVisible) {
+        return new Trace(base, List.of(WAKE_UP), isVisible, false);
+    }
+}
