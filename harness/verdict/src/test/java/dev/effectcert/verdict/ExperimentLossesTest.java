@@ -205,6 +205,26 @@ class ExperimentLossesTest {
                 .assertRepeat(expected);
     }
 
+    /** The held message may have been a read, so a late start can be a new claim. */
+    @ParameterizedTest
+    @CsvSource({
+        "3900, 50000, EXPLAINED_REPEAT",
+        "13000, 50000, UNDETERMINED_REPEAT",
+        "13000, 3400, EXPLAINED_REPEAT",
+        "13000, 3600, UNDETERMINED_REPEAT",
+        "19100, 3400, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainALateOwnerOnlyWhileItMayBeReconnecting(long sendMs, long crashMs, Reason expected) {
+        scriptStep()
+                .holdRequest(A, 0, false, 4, 24)
+                .injectFault(PAUSE, A, 5, 3000)
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .crashServices(crashMs, crashMs + 5600)
+                .sendEffect(A, "first", sendMs)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldExplainOneRepeatByConnectionsThatAServiceClosedTogether() {
         var script = scriptRepeat(2100)

@@ -195,14 +195,22 @@ public final class LossMatcher {
     /** A displaced owner goes on once it can. One that shows later may have claimed the step after the loss. */
     private boolean showsInTime(Handover handover, Loss loss) {
         Ownership owner = handover.owner();
-        // An experiment holds only messages of its workflow, so this owner was at work on the step.
+        if (owner.attemptTimesNs().isEmpty()
+                || (!handover.needsProof() && losses.stream().noneMatch(loss::overlapsLoss))) {
+            return true;
+        }
+        long releaseNs = Math.max(loss.timeNs(), loss.cause().getEndNs());
+        // An experiment stopped this owner short of the body. It may have requests left, and may need to reconnect
+        // first.
         boolean wasIntercepted = owner.heldMessages().stream()
                 .anyMatch(hold -> handover.claimNs() < hold.getStartNs() && hold.getStartNs() < loss.timeNs());
-        boolean mayBeSlow = !handover.needsProof() && losses.stream().noneMatch(loss::overlapsLoss);
-        return owner.attemptTimesNs().isEmpty()
-                || wasIntercepted
-                || mayBeSlow
-                || owner.measureIdleNs(Math.max(loss.timeNs(), loss.cause().getEndNs()))
-                        <= (owner.isInferred() ? timeouts.recoveryNs() : timeouts.stallNs());
+        TimeRange cutOff = new TimeRange(handover.claimNs(), releaseNs + timeouts.stallNs());
+        boolean mayBeReconnecting = owner.streamDisturbances(
+                        Kind.SERVICE_OUTAGE, Kind.BROKEN_LINK, Kind.CLOSED_LINK, Kind.CLOSED_HOLD)
+                .anyMatch(cause -> cutOff.containsTime(cause.getStartNs())
+                        && owner.measureIdleNs(cause.getEndNs()) <= timeouts.recoveryNs());
+        long limitNs = wasIntercepted ? timeouts.getSettlementNs() / 2 : timeouts.stallNs();
+        return (wasIntercepted && mayBeReconnecting)
+                || owner.measureIdleNs(releaseNs) <= (owner.isInferred() ? timeouts.recoveryNs() : limitNs);
     }
 }
