@@ -93,6 +93,7 @@ def check_stage(stage: str) -> bool:
                 raise TimeoutError(f"run {run_id} did not reach stage {stage}")
             time.sleep(0.002)
     was_published = "is in stage reporting" in old_log.read_text()
+    had_logs = "is in stage controls" in old_log.read_text()
     kept_logs = {file.name for file in directory.glob("agent-0/runs/*/output/*.log")}
 
     with run_lab(NEW_HOME, directory, "new"):
@@ -114,7 +115,7 @@ def check_stage(stage: str) -> bool:
         "published outcome stays": not was_published or completion["outcome"] == "pass",
         "one signature": len({file.read_bytes() for file in directory.glob("*/certificate.sig")}) == 1,
         "logs on disk are served": kept_logs <= fetched_logs,
-        "missing logs are named": "host-0.log" in fetched_logs or not was_published or "logs" in str(warnings),
+        "missing logs are named": "host-0.log" in fetched_logs or not had_logs or "logs" in str(warnings),
         "changed outcome is rerun": "OUTCOME CHANGED" not in verification or "rerunId" in completion,
         "last attempt passes": last["outcome"] == "pass",
     }

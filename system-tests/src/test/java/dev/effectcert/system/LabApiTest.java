@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.BuildHistory;
+import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.api.NodeStatus;
 import dev.effectcert.lab.api.RunPage;
 import dev.effectcert.lab.api.RunQuery;
@@ -13,7 +14,11 @@ import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.transport.HttpStatusException;
+import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.verdict.Outcome;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.RequestOptions;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +47,14 @@ class LabApiTest {
                 CommandProcess _ = CommandProcess.startCommand(directory, "lab up --directory .");
                 LabClient blue = new LabClient(lab.loadClientConfig("blue"), LabFixture.TIMEOUT)) {
             checkInvalidSubmissions(lab.client);
+            assertRefusal(
+                    422,
+                    "contains the team's lab token",
+                    () -> uploadManifest(
+                            lab.client,
+                            MANIFEST + "# " + lab.loadClientConfig("red").token()));
             Build build = uploadManifest(lab.client, MANIFEST);
+            checkCompressedRequest(lab);
             checkQueue(lab, build);
             String runId = checkSubmitToPurge(lab);
             checkLongHistory(lab.client, runId);
@@ -86,6 +98,20 @@ class LabApiTest {
         LabFixture.waitUntil(
                 "healthy nodes", () -> client.getLab().nodes().stream().allMatch(NodeStatus::healthy));
         assertRefusal(422, "do not fit", () -> client.submitRun(createRequest(build, "certification", "a")));
+    }
+
+    private static void checkCompressedRequest(LabFixture lab) {
+        ClientConfig config = lab.loadClientConfig("red");
+        RequestOptions options = new RequestOptions()
+                .setMethod(HttpMethod.POST)
+                .putHeader("Authorization", "Bearer " + config.token())
+                .putHeader("Content-Encoding", "gzip");
+        HttpClient http = lab.createHttpClient(1);
+        assertThat(config.urls())
+                .map(url -> VertxRuntime.awaitResult(http.request(options.setAbsoluteURI(url + "/api/v1/runs"))
+                                .compose(request -> request.send("{}")))
+                        .statusCode())
+                .contains(415);
     }
 
     private void checkQueue(LabFixture lab, Build build) throws Exception {

@@ -20,8 +20,13 @@ import dev.effectcert.transport.NoResponseException;
 import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -181,6 +186,14 @@ final class LabFixture implements AutoCloseable {
                 .atMost(TIMEOUT)
                 .ignoreException(NoResponseException.class)
                 .until(() -> requestInternal(witness, "/health").contains("current"));
+    }
+
+    /** Creates a client that trusts the lab's API, and closes with the lab. */
+    HttpClient createHttpClient(int maxConnections) {
+        Buffer authority = Buffer.buffer(loadClientConfig("red").certificateAuthority());
+        return vertx.createHttpClient(
+                new HttpClientOptions().setTrustOptions(new PemTrustOptions().addCertValue(authority)),
+                new PoolOptions().setHttp1MaxSize(maxConnections));
     }
 
     String requestInternal(String name, String path) throws IOException {

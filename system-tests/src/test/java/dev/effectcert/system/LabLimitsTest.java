@@ -10,15 +10,10 @@ import dev.effectcert.lab.api.StorageUsage;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.VertxRuntime;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,13 +76,8 @@ class LabLimitsTest {
                 .setAbsoluteURI(config.urls().getFirst() + "/api/v1/builds")
                 .putHeader("Authorization", "Bearer " + config.token())
                 .putHeader("Content-Length", "200000000");
-        Vertx vertx = VertxRuntime.createVertx(1);
         try (LabClient withoutRetries = new LabClient(config, Duration.ZERO)) {
-            HttpClient http = vertx.createHttpClient(
-                    new HttpClientOptions()
-                            .setTrustOptions(
-                                    new PemTrustOptions().addCertValue(Buffer.buffer(config.certificateAuthority()))),
-                    new PoolOptions().setHttp1MaxSize(17));
+            HttpClient http = lab.createHttpClient(17);
             CompletableFuture<Integer> firstStatus = new CompletableFuture<>();
             for (int index = 0; index < 17; index++) {
                 HttpClientRequest request = VertxRuntime.awaitResult(http.request(upload));
@@ -98,8 +88,6 @@ class LabLimitsTest {
             assertThat(firstStatus).succeedsWithin(LabFixture.TIMEOUT).isEqualTo(503);
             assertThat(withoutRetries.getLab().caller()).isEqualTo("red");
             VertxRuntime.awaitResult(http.close());
-        } finally {
-            VertxRuntime.awaitResult(vertx.close());
         }
     }
 

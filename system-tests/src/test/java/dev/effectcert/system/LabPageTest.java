@@ -28,6 +28,33 @@ class LabPageTest {
     /** The lab's default. With the failover tests' 2 s, a busy machine lets the lease lapse and the console shows a 503. */
     private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
 
+    /** Has long names, a hard link to an omitted file, a listed link and an internal one. */
+    private static final String CREATE_ARCHIVES = """
+            cp -r build second
+            cd second
+            long=app/$(printf '%090d/%090d' 0 0)
+            mkdir -p "$long" unlisted
+            echo UNSENT | tee app/.env unlisted/notes >"$long/.npmrc"
+            echo CONTENT | tee "$long/café" unlisted/target >app/.original
+            ln app/.original app/hard
+            ln -s unlisted/target listed
+            ln -s "../$long/café" app/link
+            tar -czf ../unlisted.tar.gz .
+            echo 'files: [app, listed]' >>engine.yaml
+            for format in gnu posix; do tar --format=$format --sort=name -czf ../$format.tar.gz -C .. second; done
+            """;
+
+    private static final String RECORD_UPLOADS = """
+            const sendRequest = fetch;
+            window.uploads = [];
+            window.fetch = async (url, options) => {
+              if (options.body instanceof Blob) {
+                uploads.push(await new Response(options.body.stream().pipeThrough(new DecompressionStream("gzip"))).text());
+              }
+              return sendRequest(url, options);
+            };
+            """;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
@@ -52,13 +79,15 @@ class LabPageTest {
             assertThat(lab.awaitRun(failedId).completion().outcome()).isEqualTo(Outcome.FAIL);
             selectDefect("");
             String passedId = submitRun(lab, build, 2);
+            checkEstimates(browser, lab, submitRun(lab, build, 3));
             checkResults(browser, failedId);
 
             assertThat(lab.awaitRun(passedId).completion().outcome()).isEqualTo(Outcome.PASS);
             checkLaterPass(browser);
             checkBuildList(browser, build);
-            checkCancellationOfRunningRun(browser, lab, submitRun(lab, build, 3));
-            checkNarrowWindow(browser);
+            checkCancellationOfRunningRun(browser, lab, checkSubmission(browser, lab));
+            checkNarrowWindow(browser, "#history .badge");
+            checkComparison(browser, build);
             lab.killNode(LabFixture.AGENT);
             browser.clickElement("//a[@id='home']");
             browser.awaitText("#nodes tr:nth-child(2)", LabFixture.AGENT, "unreachable");
@@ -77,7 +106,8 @@ class LabPageTest {
                     .asString()
                     .contains("/api/v1/lab")
                     .doesNotContain(lab.loadClientConfig("red").token());
-            assertThat(browser.listConsoleMessages()).allMatch(message -> message.matches(".*status of 40[14] .*"));
+            assertThat(browser.listConsoleMessages())
+                    .allMatch(message -> message.matches(".*status of (401|404|422) .*"));
 
             browser.clickElement("//button[.='Sign out']");
             signIn(browser, lab.loadClientConfig("red").token());
@@ -92,6 +122,15 @@ class LabPageTest {
         browser.clickElement("//button[.='Cancel run']");
         browser.driver.switchTo().alert().accept();
         browser.awaitText("#run h1", "cancelled");
+    }
+
+    /** An earlier run has finished, and another is running. */
+    private static void checkEstimates(Browser browser, LabFixture lab, String queuedId) throws Exception {
+        browser.clickElement("//a[@id='home']");
+        browser.awaitText("#running td:has(progress[value])", " left");
+        browser.awaitText("#queue", queuedId, "Expected start");
+        checkNarrowWindow(browser, "#running progress, #queue time");
+        lab.client.cancelRun(queuedId);
     }
 
     private void checkResults(Browser browser, String runId) throws IOException {
@@ -133,6 +172,60 @@ class LabPageTest {
         browser.awaitText("#history", "pass", "cancelled", "fail");
     }
 
+    /** Returns the id of a run of a second build. */
+    private String checkSubmission(Browser browser, LabFixture lab) throws Exception {
+        Files.writeString(directory.resolve("create-archives"), CREATE_ARCHIVES);
+        try (CommandProcess script = new CommandProcess(directory, List.of("bash", "-e", "create-archives"))) {
+            script.assertExitCode(0);
+        }
+        browser.driver.executeScript(RECORD_UPLOADS);
+        browser.clickElement("//a[.='Submit']");
+        selectArchive(browser, "lab.yaml", "#action-error", "not a complete .tar");
+        selectArchive(browser, "unlisted.tar.gz", "#action-error", "is not listed");
+        selectArchive(browser, "posix.tar.gz", "#submit", "0/café", "Omitted", "app/.env");
+        assertThat(browser.findElement("#action-error").isDisplayed()).isFalse();
+        assertThat(browser.driver.executeScript("return uploads.join()"))
+                .asString()
+                .contains("guarantee")
+                .doesNotContain("CONTENT");
+        browser.findElement("#submit [placeholder]").sendKeys("one");
+        browser.clickElement("//button[.='Upload and run']");
+        browser.awaitText("#action-error", "seed");
+
+        selectArchive(browser, "gnu.tar.gz", "#submit", MARKUP, "0/café");
+        checkNarrowWindow(browser, "nav *, #submit *");
+        browser.clickElement("//option[@value='quick']");
+        browser.findElement("#submit [placeholder]").sendKeys(String.valueOf(Long.MAX_VALUE));
+        browser.clickElement("//button[.='Upload and run']");
+        browser.awaitText(
+                "#run",
+                lab.client.uploadBuild(directory.resolve("second/engine.yaml")).buildDigest(),
+                String.valueOf(Long.MAX_VALUE));
+        assertThat(browser.driver.executeScript("return uploads.join()"))
+                .asString()
+                .contains("CONTENT")
+                .doesNotContain("UNSENT");
+        return browser.findElement("#run dd").getText();
+    }
+
+    private void selectArchive(Browser browser, String name, String selector, String... expectedTexts) {
+        browser.awaitText("#submit", "Archive");
+        browser.findElement("#submit [type=file]")
+                .sendKeys(directory.resolve(name).toString());
+        browser.awaitText(selector, expectedTexts);
+    }
+
+    /** The newest run is the cancelled one of the second build. */
+    private static void checkComparison(Browser browser, Build failedBuild) {
+        browser.clickElement("//*[@id='history']//a[code]");
+        browser.clickElement("//a[.='Compare with another build']");
+        browser.clickElement("//label[text()='Before']//option[@value='" + failedBuild.buildDigest() + "']");
+        browser.driver.navigate().refresh();
+        browser.awaitText("#comparison tr:has(.fail)", "exclusive-claim", "unmet", "repeated-effect");
+        browser.awaitText("#comparison tr:has(a)", "Outcome", "fail", "runner_blocked");
+        checkNarrowWindow(browser, "#compare select, #comparison .badge");
+    }
+
     private static void checkCancellationOfRunningRun(Browser browser, LabFixture lab, String runId) throws Exception {
         lab.awaitStage(runId, "services");
         lab.client.cancelRun(runId);
@@ -147,19 +240,18 @@ class LabPageTest {
         browser.awaitText("#builds", MARKUP, "not certified", "A run proved a violation.");
         browser.findElement("#builds input").sendKeys(build.buildDigest().toUpperCase(Locale.ROOT), Keys.ENTER);
         browser.driver.navigate().refresh();
-        browser.awaitText("#builds", "3 in all");
+        browser.awaitText("#builds", "4 in all");
         browser.findElement("#builds input").sendKeys("other", Keys.ENTER);
         browser.awaitText("#builds", "None.");
     }
 
-    private static void checkNarrowWindow(Browser browser) {
+    private static void checkNarrowWindow(Browser browser, String selector) {
         browser.driver.executeCdpCommand(
                 "Emulation.setDeviceMetricsOverride",
                 Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
-        assertThat(
-                        (Number)
-                                browser.driver.executeScript(
-                                        "return Math.max(...[...document.querySelectorAll('#history .badge')].map(badge => badge.getBoundingClientRect().right))"))
+        assertThat((Number) browser.driver.executeScript(
+                        "return Math.max(...[...document.querySelectorAll(arguments[0])].map(element => element.getBoundingClientRect().right))",
+                        selector))
                 .satisfies(right -> assertThat(right.intValue()).isBetween(1, 390));
         browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
     }

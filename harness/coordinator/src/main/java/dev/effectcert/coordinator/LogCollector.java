@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator;
 
 import dev.effectcert.protocol.config.Durations;
+import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +71,11 @@ record LogCollector(AgentGroup agents, Path directory) {
                 agent.getClient().downloadLogs(directory);
                 problems.remove(agent);
             } catch (RuntimeException e) {
-                if (!(e instanceof CancellationException)) {
+                if (e instanceof HttpStatusException refusal && refusal.getStatus() == 404) {
+                    problems.put(
+                            agent,
+                            "it no longer has them; an agent of version 0.2.0 deletes its logs on SIGTERM, and a replaced disk has none");
+                } else if (!(e instanceof CancellationException)) {
                     problems.put(agent, String.valueOf(e.getMessage()));
                 }
             }

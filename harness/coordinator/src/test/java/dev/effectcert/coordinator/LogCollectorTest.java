@@ -50,6 +50,21 @@ class LogCollectorTest {
     }
 
     @Test
+    void shouldSayThatARestartedAgentNoLongerHasTheLogs() throws Exception {
+        FakeAgent restartedAgent = new FakeAgent(0) {
+            @Override
+            public void downloadLogs(Path target) {
+                throw new HttpStatusException(404, "the run is not assigned to this agent");
+            }
+        };
+
+        assertThat(new LogCollector(FakeAgent.createGroup(TIMEOUT, restartedAgent), directory).collectLogs())
+                .singleElement()
+                .asString()
+                .contains("logs of agent 0 are missing", "no longer has them");
+    }
+
+    @Test
     @Timeout(60)
     void shouldNotWaitAgainForAnAgentThatWasSilentForTheWholeTimeout() throws Exception {
         FakeAgent silentAgent = new FakeAgent(0) {

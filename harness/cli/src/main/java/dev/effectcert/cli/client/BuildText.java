@@ -18,12 +18,12 @@ final class BuildText {
 
     /** Lists every path, one on each line. */
     static String formatListing(BuildContents contents) {
-        return formatLines(listPaths(contents).stream(), "");
+        return formatLines(contents.listFilesAndLinks().stream(), "");
     }
 
     /** Lists the paths to the greatest depth that fits on a screen. */
     static String formatSummary(BuildContents contents) {
-        SortedSet<String> paths = listPaths(contents);
+        SortedSet<String> paths = contents.listFilesAndLinks();
         String omissions = contents.omittedPaths().isEmpty()
                 ? ""
                 : "Omitted as hidden or dangling (list a path under \"files\" to include it):\n"
@@ -35,12 +35,6 @@ final class BuildText {
                         contents.countBytes())
                 + summarizePaths(paths)
                 + omissions;
-    }
-
-    private static SortedSet<String> listPaths(BuildContents contents) {
-        SortedSet<String> paths = contents.listFilesWithManifest();
-        paths.addAll(contents.links().keySet());
-        return paths;
     }
 
     private static String summarizePaths(SortedSet<String> paths) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param attempt 1 for a submitted run, and one more for each rerun
  * @param queuePosition the expected order of admission among all teams' queued runs, from 1
+ * @param estimate absent in a final state, and behind a run of unknown duration
  * @param hostsByAgent empty until the run is admitted
  * @param progress present while the run is running or published
  * @param problem a failure or a shortage of the lab that delays the run, or why the lab cancelled it
@@ -22,6 +23,7 @@ public record RunStatus(
         int attempt,
         @Nullable String rerunOf,
         @Nullable Integer queuePosition,
+        @Nullable Estimate estimate,
         @Nullable Instant startedAt,
         Map<String, Integer> hostsByAgent,
         @Nullable RunProgress progress,

@@ -36,6 +36,12 @@ public record BuildContents(
         return names;
     }
 
+    public SortedSet<String> listFilesAndLinks() {
+        SortedSet<String> names = listFilesWithManifest();
+        names.addAll(links.keySet());
+        return names;
+    }
+
     /** Lists the executable files. The digest does not cover file modes. */
     public List<String> listExecutables() {
         return files.stream()

@@ -46,8 +46,7 @@ public final class UploadPolicy {
                 .flatMap(Collection::stream)
                 .map(name -> Path.of(name).normalize())
                 .collect(Collectors.toSet());
-        SortedSet<String> names = contents.listFilesWithManifest();
-        names.addAll(contents.links().keySet());
+        SortedSet<String> names = contents.listFilesAndLinks();
         for (String name : names) {
             checks.require(
                     listPrefixes(name).anyMatch(namedPaths::contains),

@@ -1,10 +1,12 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.lab.api.Build;
+import dev.effectcert.lab.api.BuildPreview;
 import dev.effectcert.lab.archive.BuildArchive;
 import dev.effectcert.lab.archive.BuildContents;
 import dev.effectcert.lab.archive.BuildDigest;
 import dev.effectcert.lab.archive.ScratchDirectory;
+import dev.effectcert.lab.archive.UploadPolicy;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
@@ -16,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -24,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 /** Validates uploaded builds and stores them. Thread-safe. */
 public final class BuildService {
     private static final int MAX_MANIFEST_BYTES = 64 << 10;
+    private static final String BUILD_DIRECTORY = "build";
+
+    /** An archive that a client is about to send. {@code receiver} writes its {@code byteCount} bytes to the given file. */
+    public record Upload(String team, @Nullable String manifestName, long byteCount, Consumer<Path> receiver) {}
+
+    @FunctionalInterface
+    private interface UploadHandler<T> {
+        T handleBuild(BuildContents contents, ScratchDirectory scratch) throws IOException, InterruptedException;
+    }
 
     private final LabContext lab;
     // Bounds the scratch space and the processor time of extraction.
@@ -35,29 +48,56 @@ public final class BuildService {
         this.lab = lab;
     }
 
-    /** Returns once a majority of witness nodes holds the build. {@code receiver} writes {@code byteCount} bytes to the given file. */
-    public Build addBuild(String team, @Nullable String manifestName, long byteCount, Consumer<Path> receiver)
-            throws IOException, InterruptedException {
+    /** Returns once a majority of witness nodes holds the build, which must not contain the team's {@code token}. */
+    public Build addBuild(Upload upload, String token) throws IOException, InterruptedException {
+        return readUpload(upload, (contents, scratch) -> {
+            UploadPolicy.requireNoToken(contents, token);
+            return storeBuild(upload.team(), contents, scratch.resolve("build.zip"));
+        });
+    }
+
+    /** Stores nothing. The result depends on the content of no file but the manifest. */
+    public BuildPreview previewBuild(Upload upload) throws IOException, InterruptedException {
+        return readUpload(upload, (contents, scratch) -> {
+            Path root = scratch.resolve(BUILD_DIRECTORY).toRealPath();
+            SortedSet<String> archivePaths = new TreeSet<>();
+            for (String name : contents.listFilesWithManifest()) {
+                archivePaths.add(
+                        root.relativize(contents.resolvePath(name).toRealPath()).toString());
+            }
+            Manifest manifest = Manifests.load(contents.manifestFile());
+            return new BuildPreview(
+                    manifest.name(),
+                    manifest.version(),
+                    contents.listFilesAndLinks(),
+                    contents.omittedPaths(),
+                    archivePaths,
+                    contents.countBytes());
+        });
+    }
+
+    private <T> T readUpload(Upload upload, UploadHandler<T> handler) throws IOException, InterruptedException {
+        String manifestName = upload.manifestName();
         new FieldChecks("request")
                 .require(
                         manifestName == null || manifestName.matches("\\w[\\w. -]{0,127}"),
                         "manifest",
                         "must be the name of a file in the archive's root");
-        lab.quota().requireSpace(team, 0);
+        lab.quota().requireSpace(upload.team(), 0);
         Semaphore uploadSpace = uploadSpaceByTeam.computeIfAbsent(
-                team, _ -> new Semaphore(lab.config().limits().buildMib(), true));
-        int uploadMib = Math.toIntExact(Math.ceilDiv(byteCount, 1 << 20));
+                upload.team(), _ -> new Semaphore(lab.config().limits().buildMib(), true));
+        int uploadMib = Math.toIntExact(Math.ceilDiv(upload.byteCount(), 1 << 20));
         uploadSpace.acquire(uploadMib);
         try (ScratchDirectory scratch = lab.createScratch()) {
-            receiver.accept(scratch.resolve("upload"));
+            upload.receiver().accept(scratch.resolve("upload"));
             extractions.acquire();
             try {
                 return BuildArchive.readBuild(
                         scratch.resolve("upload"),
                         manifestName,
-                        scratch.resolve("build"),
+                        scratch.resolve(BUILD_DIRECTORY),
                         lab.config().limits().getBuildBytes(),
-                        contents -> storeBuild(team, contents, scratch.resolve("build.zip")));
+                        contents -> handler.handleBuild(contents, scratch));
             } finally {
                 extractions.release();
             }

@@ -1,14 +1,19 @@
 package dev.effectcert.lab.control;
 
+import dev.effectcert.coordinator.RunProgress;
+import dev.effectcert.lab.api.Estimate;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.FairQueue;
+import dev.effectcert.lab.queue.QueueForecast;
 import dev.effectcert.lab.queue.RunPlans;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +28,8 @@ import org.slf4j.LoggerFactory;
 final class RunScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunScheduler.class);
     private static final Duration INTERVAL = Duration.ofMillis(200);
+    // Bounds the cost of a status request.
+    private static final int MAX_FORECAST_RUNS = 200;
 
     private final LabContext lab;
     private final Map<String, RunWorker> workers = new ConcurrentHashMap<>();
@@ -51,6 +58,28 @@ final class RunScheduler implements AutoCloseable {
         }
         AgentPool pool = lab.nodes().getAgentPool();
         return pool::describeShortage;
+    }
+
+    /** Returns the estimates for the running runs and the first runs of {@code orderedQueue}, by run id. */
+    Map<String, Estimate> estimateRuns(List<RunRecord> orderedQueue) {
+        if (!lab.nodes().isWitnessAvailable()) {
+            return Map.of();
+        }
+        QueueForecast forecast = new QueueForecast(Instant.now());
+        lab.store()
+                .listRunsBefore(null)
+                .filter(run -> run.getState() == RunState.FINISHED)
+                .limit(MAX_FORECAST_RUNS)
+                .toList()
+                .reversed()
+                .forEach(forecast::addFinishedRun);
+        for (RunRecord run : lab.store().listRunsOnAgents().toList()) {
+            forecast.addRunningRun(
+                    run, findWorker(run.getId()).map(RunWorker::getProgress).orElse(RunProgress.STARTING));
+        }
+        return forecast.estimateRuns(
+                orderedQueue.stream().limit(MAX_FORECAST_RUNS).toList(),
+                lab.nodes().getAgentPool());
     }
 
     /** Interrupts the workers and waits for them. Their runs continue on the agents until the next epoch resumes them. */

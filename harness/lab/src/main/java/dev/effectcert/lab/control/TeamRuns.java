@@ -3,6 +3,7 @@ package dev.effectcert.lab.control;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.lab.api.BuildHistory;
 import dev.effectcert.lab.api.BuildSummary;
+import dev.effectcert.lab.api.Estimate;
 import dev.effectcert.lab.api.RunPage;
 import dev.effectcert.lab.api.RunQuery;
 import dev.effectcert.lab.api.RunState;
@@ -83,7 +84,9 @@ public final class TeamRuns {
                         runs.stream().limit(RunQuery.DEFAULT_LIMIT), failedRuns.limit(RunQuery.DEFAULT_LIMIT))
                 .distinct()
                 .toList();
-        return new BuildHistory(buildDigest, summarizeBuild(runs).outcome(), runs.size(), describeRuns(listedRuns));
+        BuildSummary summary = summarizeBuild(runs);
+        return new BuildHistory(
+                buildDigest, summary.outcome(), summary.certified(), runs.size(), describeRuns(listedRuns));
     }
 
     /** Lists the newest builds whose engine, version, team or digest contains {@code search}, in any letter case. */
@@ -151,25 +154,29 @@ public final class TeamRuns {
     }
 
     private List<RunStatus> describeRuns(List<RunRecord> runs) {
-        if (runs.stream().noneMatch(run -> run.getState() == RunState.QUEUED)) {
+        if (runs.stream().allMatch(run -> run.getState().isFinal())) {
             return runs.stream()
-                    .map(run -> describeRun(run, null, run.rejection()))
+                    .map(run -> describeRun(run, null, null, run.rejection()))
                     .toList();
         }
+        List<RunRecord> queue = store.listQueue();
         Map<String, Integer> queuePositions = new HashMap<>();
-        store.listQueue().forEach(run -> queuePositions.put(run.getId(), queuePositions.size() + 1));
+        queue.forEach(run -> queuePositions.put(run.getId(), queuePositions.size() + 1));
+        Map<String, Estimate> estimates = scheduler.estimateRuns(queue);
         Function<RunSpec, Optional<String>> queueProblems = scheduler.diagnoseQueue();
         return runs.stream()
                 .map(run -> run.getState() == RunState.QUEUED
                         ? describeRun(
                                 run,
                                 queuePositions.get(run.getId()),
+                                estimates.get(run.getId()),
                                 queueProblems.apply(run.spec()).orElse(null))
-                        : describeRun(run, null, run.rejection()))
+                        : describeRun(run, null, estimates.get(run.getId()), run.rejection()))
                 .toList();
     }
 
-    private RunStatus describeRun(RunRecord run, @Nullable Integer queuePosition, @Nullable String problem) {
+    private RunStatus describeRun(
+            RunRecord run, @Nullable Integer queuePosition, @Nullable Estimate estimate, @Nullable String problem) {
         RunSpec spec = run.spec();
         Allocation allocation = run.allocation();
         Optional<RunWorker> worker =
@@ -178,7 +185,7 @@ public final class TeamRuns {
         Outcome outcome = run.getOutcome();
         if (outcome == null && progress != null && progress.outcome() != null) {
             // The run was published after its record was read.
-            return describeRun(store.getRun(run.getId()), null, null);
+            return describeRun(store.getRun(run.getId()), null, null, null);
         }
         if (outcome != null && run.getState() == RunState.PUBLISHED) {
             progress = RunProgress.createPublished(
@@ -192,6 +199,7 @@ public final class TeamRuns {
                 spec.attempt(),
                 spec.rerunOf(),
                 queuePosition,
+                estimate,
                 allocation == null ? null : allocation.startedAt(),
                 run.listShares().stream().collect(Collectors.toMap(Allocation.Share::agent, Allocation.Share::hosts)),
                 progress,

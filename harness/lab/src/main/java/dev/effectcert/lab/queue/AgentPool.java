@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,10 +53,23 @@ public record AgentPool(List<Agent> agents) {
     }
 
     public boolean fitsWhenIdle(RunSpec spec) {
-        List<Agent> idleAgents = agents.stream()
-                .map(agent -> new Agent(agent.name, agent.address, agent.coreCount, agent.total, Capacity.ZERO))
-                .toList();
-        return new AgentPool(idleAgents).allocateRun(spec).isPresent();
+        return withAllocations(List.of()).allocateRun(spec).isPresent();
+    }
+
+    /** Returns the pool as it would be if only {@code allocations} used it. */
+    AgentPool withAllocations(List<Allocation> allocations) {
+        Map<String, Capacity> usageByAgent = allocations.stream()
+                .flatMap(allocation -> allocation.shares().stream())
+                .collect(Collectors.toMap(
+                        Allocation.Share::agent, share -> new Capacity(share.hosts(), 1), Capacity::plus));
+        return new AgentPool(agents.stream()
+                .map(agent -> new Agent(
+                        agent.name,
+                        agent.address,
+                        agent.coreCount,
+                        agent.total,
+                        usageByAgent.getOrDefault(agent.name, Capacity.ZERO)))
+                .toList());
     }
 
     /** Is empty if the run fits the idle agents. */

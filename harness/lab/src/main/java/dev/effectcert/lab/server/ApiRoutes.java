@@ -7,6 +7,7 @@ import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabLimits;
+import dev.effectcert.lab.control.BuildService;
 import dev.effectcert.lab.node.HttpCall;
 import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.protocol.Json;
@@ -48,7 +49,19 @@ final class ApiRoutes {
                 HttpMethod.POST,
                 "/rollback/accept",
                 call -> getRollbackDetector(call).acceptRollback());
-        server.addTransferRoute(HttpMethod.POST, "/builds", call -> receiveBuild(call, limits));
+        server.addTransferRoute(
+                HttpMethod.POST,
+                "/builds",
+                call -> call.http()
+                        .sendJson(call.lab()
+                                .getBuildService()
+                                .addBuild(
+                                        describeUpload(call, limits),
+                                        ApiServer.readToken(call.http()).orElseThrow())));
+        server.addTransferRoute(
+                HttpMethod.POST,
+                "/builds/preview",
+                call -> call.http().sendJson(call.lab().getBuildService().previewBuild(describeUpload(call, limits))));
         server.addJsonRoute(
                 HttpMethod.GET,
                 "/builds/:buildDigest",
@@ -80,16 +93,12 @@ final class ApiRoutes {
         server.addTransferRoute(HttpMethod.DELETE, "/runs/:runId/evidence", ApiRoutes::purgeEvidence);
     }
 
-    private static void receiveBuild(ApiCall call, LabLimits limits) throws IOException, InterruptedException {
-        String manifestName = call.http().getQueryParameter("manifest");
-        call.http()
-                .sendJson(call.lab()
-                        .getBuildService()
-                        .addBuild(
-                                call.team(),
-                                manifestName,
-                                call.http().getContentLength(limits.getBuildBytes()),
-                                file -> call.http().receiveFile(file, limits.getBuildBytes())));
+    private static BuildService.Upload describeUpload(ApiCall call, LabLimits limits) {
+        return new BuildService.Upload(
+                call.team(),
+                call.http().getQueryParameter("manifest"),
+                call.http().getContentLength(limits.getBuildBytes()),
+                file -> call.http().receiveFile(file, limits.getBuildBytes()));
     }
 
     private static RunStatus submitRun(ApiCall call) {

@@ -28,7 +28,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -138,11 +137,15 @@ public final class ApiServer implements AutoCloseable {
         }));
     }
 
+    static Optional<String> readToken(HttpCall http) {
+        return Optional.ofNullable(http.routing().request().getHeader(HttpHeaders.AUTHORIZATION))
+                .filter(header -> header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length()))
+                .map(header -> header.substring(BEARER_PREFIX.length()));
+    }
+
     private String authenticateTeam(HttpCall http) throws IOException {
-        String header = Objects.requireNonNullElse(http.routing().request().getHeader(HttpHeaders.AUTHORIZATION), "");
-        boolean isBearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-        Optional<String> team =
-                isBearer ? credentialFiles.findTeam(header.substring(BEARER_PREFIX.length())) : Optional.empty();
+        Optional<String> token = readToken(http);
+        Optional<String> team = token.isPresent() ? credentialFiles.findTeam(token.get()) : Optional.empty();
         return team.orElseThrow(() -> new HttpStatusException(401, "bearer token is missing or incorrect"));
     }
 

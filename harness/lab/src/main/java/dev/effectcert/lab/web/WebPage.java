@@ -18,13 +18,17 @@ public final class WebPage {
             INDEX_FILE,
             FRAME_FILE,
             "lab.css",
+            "actions.js",
             "api.js",
             "builds.js",
+            "compare.js",
             "dom.js",
             "main.js",
             "overview.js",
             "run-view.js",
-            "runs.js");
+            "runs.js",
+            "submit.js",
+            "tar.js");
 
     // With Trusted Types and no policy, the browser refuses to parse any string as markup or script.
     private static final String PAGE_POLICY =

@@ -121,3 +121,45 @@ export function fetchBuilds(search) {
 export function fetchBuild(buildDigest) {
   return fetchJson(["builds", buildDigest]);
 }
+
+/**
+ * @param {string} runId
+ * @returns {Promise<Verdict>}
+ */
+export function fetchVerdict(runId) {
+  return fetchJson(["runs", runId, "files", "verdict.json"]);
+}
+
+/**
+ * @template T
+ * @param {string[]} segments
+ * @param {BodyInit} body
+ * @returns {Promise<T>}
+ */
+async function postBody(segments, body) {
+  return (await sendRequest(segments, { method: "POST", body })).json();
+}
+
+/**
+ * @param {Blob} archive
+ * @returns {Promise<BuildPreview>}
+ */
+export function previewBuild(archive) {
+  return postBody(["builds", "preview"], archive);
+}
+
+/**
+ * @param {Blob} archive
+ * @returns {Promise<{buildId: string}>}
+ */
+export function uploadBuild(archive) {
+  return postBody(["builds"], archive);
+}
+
+/**
+ * @param {RunRequest} request
+ * @returns {Promise<{runId: string}>}
+ */
+export function submitRun(request) {
+  return postBody(["runs"], JSON.stringify(request));
+}

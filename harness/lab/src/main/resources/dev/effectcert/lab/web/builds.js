@@ -57,21 +57,28 @@ function describeOutcome(outcome) {
  * @returns {Promise<HTMLElement[]>}
  */
 export async function loadBuildView(buildDigest) {
-  const { outcome, runs } = await fetchBuild(buildDigest);
-  const isCertified = runs.some(({ completion }) => completion?.outcome === "pass" && completion.certifying);
+  const { outcome, certified, runs } = await fetchBuild(buildDigest);
   return [
     createElement(
       "section",
       [
-        createElement("h1", [createBadge(outcome ?? "no verdict"), " Build"]),
+        createElement("h1", [
+          certified ? createBadge("certified", "pass") : createBadge(outcome ?? "no verdict"),
+          " Build",
+        ]),
         createElement("code", buildDigest),
         outcome === "fail" &&
           createElement("p", "A run proved a violation in this build. No pass of another run changes that.", {
             className: "notice fail",
           }),
-        outcome === "pass" &&
-          !isCertified &&
-          createElement("p", "No listed pass used a certifying profile.", { className: "notice" }),
+        outcome === "pass" && !certified && createElement("p", describeOutcome(outcome), { className: "notice" }),
+        createElement(
+          "p",
+          createElement("a", "Compare with another build", {
+            className: "button",
+            href: `#/compare?${new URLSearchParams({ after: buildDigest })}`,
+          }),
+        ),
       ],
       { id: "build" },
     ),

@@ -64,6 +64,20 @@ export function createTime(instant) {
 }
 
 /**
+ * @param {Record<string, string>} labelsByValue
+ * @param {string} [selectedValue]
+ * @returns {HTMLSelectElement}
+ */
+export function createSelect(labelsByValue, selectedValue) {
+  return createElement(
+    "select",
+    Object.entries(labelsByValue).map(([value, label]) =>
+      createElement("option", label, { value, defaultSelected: value === selectedValue }),
+    ),
+  );
+}
+
+/**
  * @template T
  * @param {T[]} rows
  * @param {Record<string, (row: T) => Content>} columns the cell content by column heading

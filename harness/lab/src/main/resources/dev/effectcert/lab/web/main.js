@@ -1,8 +1,10 @@
 import { ApiError, describeError, fetchLab, getToken, removeToken, storeToken } from "./api.js";
 import { loadBuildList, loadBuildView } from "./builds.js";
+import { loadCompareView } from "./compare.js";
 import { createSection, getElement, updateChildren } from "./dom.js";
 import { loadLabView, loadTeamView } from "./overview.js";
 import { loadRunView } from "./run-view.js";
+import { loadSubmitView } from "./submit.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 
@@ -13,7 +15,7 @@ let generation = 0;
  * @param {LabStatus} lab
  * @returns {Promise<HTMLElement[]>}
  */
-function loadView(lab) {
+async function loadView(lab) {
   const [path = "", query] = location.hash.split("?");
   const [, view, id = ""] = path.split("/").map(decodeURIComponent);
   const parameters = Object.fromEntries(new URLSearchParams(query));
@@ -22,6 +24,10 @@ function loadView(lab) {
       return loadRunView(id, parameters.file);
     case "builds":
       return id ? loadBuildView(id) : loadBuildList(parameters.search ?? "");
+    case "submit":
+      return loadSubmitView();
+    case "compare":
+      return loadCompareView(parameters);
     case "teams":
       return loadTeamView(id, parameters);
     default:

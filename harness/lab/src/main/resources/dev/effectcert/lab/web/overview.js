@@ -63,7 +63,7 @@ async function loadRunSections(filter, paging) {
       createTable(queued.runs, {
         ...RUN_COLUMNS,
         Profile: (run) => `${run.submission.profile}, ${run.submission.hosts} hosts`,
-        Position: (run) => [run.queuePosition?.toString(), createProgress(run)],
+        Position: (run) => [run.queuePosition !== undefined && `No. ${run.queuePosition}`, createProgress(run)],
       }),
     ),
     createSection("history", "History", [

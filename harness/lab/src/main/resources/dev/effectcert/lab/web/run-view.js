@@ -1,5 +1,6 @@
-import { describeError, fetchFiles, fetchRun, sendRequest } from "./api.js";
-import { createElement, createLink, createSection, createTable, createTime, getElement } from "./dom.js";
+import { createButton } from "./actions.js";
+import { fetchFiles, fetchRun, sendRequest } from "./api.js";
+import { createElement, createLink, createSection, createTable, createTime } from "./dom.js";
 import {
   createEngineName,
   createFailedBuildNotice,
@@ -100,30 +101,6 @@ async function loadFileSection({ runId, evidencePurged }) {
       }),
     ]),
   ]);
-}
-
-/**
- * @param {string} label
- * @param {() => Promise<void>} action
- * @returns {HTMLElement}
- */
-function createButton(label, action) {
-  const button = createElement("button", label, { type: "button" });
-  button.addEventListener("click", async () => {
-    const notice = getElement("action-error");
-    notice.hidden = true;
-    button.disabled = true;
-    try {
-      await action();
-    } catch (error) {
-      notice.textContent = `${label} failed. ${describeError(error)}`;
-      notice.hidden = false;
-      notice.scrollIntoView();
-    } finally {
-      button.disabled = false;
-    }
-  });
-  return button;
 }
 
 /** @param {string} runId */

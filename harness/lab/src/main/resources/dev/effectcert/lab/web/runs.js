@@ -3,10 +3,7 @@ import { createBadge, createElement, createLink, createTable, createTime } from 
 
 const SHORT_DIGEST_LENGTH = 19;
 const BUILD_CACHE_MS = 30_000;
-const STAGES =
-  "starting services hosts controls races scenarios service-restarts load healing quiet judging publishing reporting".split(
-    " ",
-  );
+const MS_PER_MINUTE = 60_000;
 
 let buildCache = { key: "", failedDigests: /** @type {Set<string>} */ (new Set()) };
 
@@ -22,7 +19,7 @@ export const RUN_COLUMNS = {
  * @returns {Content}
  */
 export function createBuildName(submission) {
-  const shortDigest = createElement("code", submission.buildDigest.slice(0, SHORT_DIGEST_LENGTH));
+  const shortDigest = createElement("code", shortenDigest(submission.buildDigest));
   return [
     createEngineName(submission),
     createElement("small", createLink("builds", submission.buildDigest, shortDigest)),
@@ -30,7 +27,15 @@ export function createBuildName(submission) {
 }
 
 /**
- * @param {Submission} submission
+ * @param {string} digest
+ * @returns {string}
+ */
+export function shortenDigest(digest) {
+  return digest.slice(0, SHORT_DIGEST_LENGTH);
+}
+
+/**
+ * @param {Submission | BuildPreview} submission
  * @returns {Content}
  */
 export function createEngineName(submission) {
@@ -83,47 +88,54 @@ export function createSummary(run) {
  * @param {RunStatus} run
  * @returns {Content}
  */
-export function createProgress({ progress, submission, problem, cancelRequested }) {
+export function createProgress({ progress, submission, problem, cancelRequested, state, estimate }) {
   return [
     progress && [
       createBadge(progress.stage, "running"),
-      createElement("progress", [], { max: STAGES.length, value: countFinishedStages(progress, submission) }),
-      progress.quietRemaining
-        ? `${formatDuration(progress.quietRemaining)} of quiet window left`
-        : `${progress.counts.effects.toLocaleString()} of ${submission.steps.toLocaleString()} effects`,
+      createProgressBar(estimate),
       createElement(
         "small",
         `${progress.counts.readyHosts} of ${submission.hosts} hosts ready, ` +
+          `${progress.counts.effects.toLocaleString()} of ${submission.steps.toLocaleString()} effects, ` +
           `${progress.counts.provenRaces} proven races, ${progress.counts.landedFaults} faults landed`,
       ),
+      progress.provisionalViolation &&
+        createElement("p", `Provisional violation: ${progress.provisionalViolation.message}`, {
+          className: "notice fail",
+        }),
     ],
+    state === "queued" && estimate && createElement("small", ["Expected start: ", createTime(estimate.start)]),
     cancelRequested && createElement("small", "Cancellation was requested."),
     problem && createElement("p", problem, { className: "notice blocked" }),
   ];
 }
 
 /**
- * @param {RunProgress} progress
- * @param {Submission} submission
- * @returns {number} with the finished share of the load
+ * @param {Estimate | undefined} estimate
+ * @returns {Content} the elapsed share of the whole run, and the remaining time
  */
-function countFinishedStages({ stage, counts }, submission) {
-  return (
-    STAGES.indexOf(stage === "aborting" ? "judging" : stage) +
-    (stage === "load" ? counts.effects / submission.steps : 0)
-  );
+function createProgressBar(estimate) {
+  if (!estimate?.end) {
+    return [createElement("progress", []), createElement("span", "no estimate yet")];
+  }
+  const startMs = Date.parse(estimate.start);
+  const endMs = Date.parse(estimate.end);
+  const remainingMinutes = Math.round((endMs - Date.now()) / MS_PER_MINUTE);
+  return [
+    createElement("progress", [], { max: endMs - startMs, value: Date.now() - startMs }),
+    createElement("span", describeRemainingTime(remainingMinutes)),
+  ];
 }
 
 /**
- * @param {string} duration in ISO 8601, such as PT4M59.5S
- * @returns {string} such as "4 m 59 s"
+ * @param {number} minutes
+ * @returns {string}
  */
-function formatDuration(duration) {
-  return duration
-    .replace(/^PT|\.\d+/g, "")
-    .replace(/[HMS]/g, " $& ")
-    .toLowerCase()
-    .trim();
+function describeRemainingTime(minutes) {
+  if (minutes < 0) {
+    return `${-minutes} min longer than expected`;
+  }
+  return minutes === 0 ? "under a minute left" : `about ${minutes} min left`;
 }
 
 /**

@@ -33,7 +33,7 @@ interface Submission {
 interface RunProgress {
   stage: string;
   counts: { readyHosts: number; effects: number; provenRaces: number; landedFaults: number };
-  quietRemaining?: string;
+  provisionalViolation?: { message: string };
   outcome?: Outcome;
 }
 interface Completion {
@@ -45,6 +45,10 @@ interface Completion {
   rerunId?: string;
   warnings?: string[];
 }
+interface Estimate {
+  start: string;
+  end?: string;
+}
 interface RunStatus {
   runId: string;
   state: "queued" | "running" | "published" | "finished" | "cancelled";
@@ -52,6 +56,7 @@ interface RunStatus {
   queuedAt: string;
   rerunOf?: string;
   queuePosition?: number;
+  estimate?: Estimate;
   startedAt?: string;
   progress?: RunProgress;
   problem?: string;
@@ -66,6 +71,7 @@ interface RunPage {
 interface BuildHistory {
   buildDigest: string;
   outcome?: Outcome;
+  certified: boolean;
   runs: RunStatus[];
 }
 interface BuildSummary {
@@ -78,6 +84,48 @@ interface BuildSummary {
 interface ResultFile {
   path: string;
   bytes: number;
+}
+interface BuildPreview {
+  engine: string;
+  engineVersion?: string;
+  paths: string[];
+  omittedPaths: string[];
+  archivePaths: string[];
+  byteCount: number;
+}
+interface RunRequest {
+  buildId: string;
+  profile: string;
+  seed: string | null;
+  idempotencyKey: string;
+}
+
+// The fields of verdict.json. The optional ones are absent from those of earlier releases.
+interface RequirementResult {
+  id: string;
+  status: string;
+  reason: string;
+  findings: { message: string }[];
+}
+interface Verdict {
+  runId: string;
+  outcome: Outcome;
+  guarantee: string;
+  profile: string;
+  seed: string;
+  rulesVersion?: number;
+  requirements: RequirementResult[];
+  counts: { experiments?: number };
+  coverage: { explainedRepeatCount: number; avoidableRepeatCount?: number };
+}
+
+interface TarEntry {
+  path: string;
+  /** The entry that holds the content, which for a hard link is another. */
+  contentPath: string;
+  headers: Blob;
+  /** With its padding. */
+  content: Blob;
 }
 
 /** A string becomes a text node. The other values that are not nodes are left out. */

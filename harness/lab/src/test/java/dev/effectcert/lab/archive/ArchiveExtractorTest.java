@@ -8,6 +8,7 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +98,11 @@ class ArchiveExtractorTest {
     @ValueSource(ints = {1, 8})
     void shouldRefuseACorruptGzipTrailer(int offsetFromEnd) throws IOException {
         writeTar(new TarArchiveEntry("file"));
+        byte[] tar = readUncompressedArchive();
+        // The padding, as from "tar --blocking-factor=128", keeps the trailer out of any read-ahead buffer.
+        try (OutputStream gzip = new GZIPOutputStream(Files.newOutputStream(getArchive()))) {
+            gzip.write(Arrays.copyOf(tar, 128 * 512));
+        }
         byte[] bytes = Files.readAllBytes(getArchive());
         bytes[bytes.length - offsetFromEnd] ^= 1;
         Files.write(getArchive(), bytes);
@@ -107,7 +113,7 @@ class ArchiveExtractorTest {
     @Test
     void shouldRefuseATarThatEndsBetweenEntriesOrHasACorruptHeader() throws IOException {
         writeTar(new TarArchiveEntry("first"), new TarArchiveEntry("second"));
-        byte[] tar = new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(getArchive()))).readAllBytes();
+        byte[] tar = readUncompressedArchive();
         Files.write(getArchive(), Arrays.copyOf(tar, 512));
         assertRefusal("no end marker");
 
@@ -178,6 +184,10 @@ class ArchiveExtractorTest {
     void shouldRefuseUnknownFormat() throws IOException {
         Files.writeString(getArchive(), "name: engine");
         assertRefusal("zip, tar or tar.gz");
+    }
+
+    private byte[] readUncompressedArchive() throws IOException {
+        return new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(getArchive()))).readAllBytes();
     }
 
     private Path getArchive() {

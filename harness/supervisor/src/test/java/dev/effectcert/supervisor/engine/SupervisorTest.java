@@ -8,6 +8,8 @@ import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
+import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
+import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.TaskScope;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +96,18 @@ class SupervisorTest {
         service.releaseReservation();
         assertThat(service.isAvailable()).isTrue();
         assertThat(recorder.events).containsExactly(STARTING, READY, STARTING, READY);
+    }
+
+    @Test
+    void shouldRecordTheProgramBehindAWrapperScript() throws IOException {
+        Path program = Files.copy(Path.of("/bin/sh"), root.resolve("program")).toRealPath();
+        createService("./program -c 'true >ready; sleep 60; true'; true", List.of("test", "-e", "ready"), 30);
+        List<ProgramStarted> programs = new CopyOnWriteArrayList<>();
+        directory.getPrograms().setListener(programs::add);
+
+        service.ensureRunning();
+
+        assertThat(programs).contains(new ProgramStarted("program", Sha256.digestFile(program)));
     }
 
     private void requestExit() throws IOException {

@@ -1,0 +1,114 @@
+package dev.effectcert.lab.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.coordinator.RunProgress;
+import dev.effectcert.lab.api.Capacity;
+import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.Estimate;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.transport.Address;
+import dev.effectcert.verdict.Outcome;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** All runs have one profile. The first letter of a run id is its team, and the forecast is made at second 100. */
+class QueueForecastTest {
+    private static final Address ADDRESS = Address.ofLoopback(1);
+
+    private final QueueForecast forecast = new QueueForecast(Instant.ofEpochSecond(100));
+
+    @Test
+    void shouldStartEachRunWhenTheEarliestReservationEnds() {
+        forecast.addRunningRun(createStartedRun("a1"), createProgress("quiet", "quietRemaining", 300));
+        forecast.addRunningRun(createStartedRun("b1"), createProgress("quiet", "quietRemaining", 50));
+
+        assertThat(predictSeconds(2, "b2", "b3", "b4")).containsExactly(150L, 300L, 400L);
+    }
+
+    @Test
+    void shouldPreferTheDurationOfTheSameEngineAndIgnoreAbortedRuns() {
+        addFinishedRun("a1", 10, null);
+        addFinishedRun("b1", 50, null);
+        addFinishedRun("a2", 1, "cancelled");
+
+        assertThat(predictSeconds(1, "a3", "c1", "c2")).containsExactly(100L, 110L, 160L);
+    }
+
+    @Test
+    void shouldTakeAnEstimateDuringTheLoadOnlyAsALowerBound() {
+        addFinishedRun("a1", 500, null);
+        forecast.addRunningRun(createStartedRun("a2"), createProgress("load", "remaining", 10));
+        forecast.addRunningRun(createStartedRun("a3"), createProgress("load", "remaining", 600));
+
+        assertThat(predictSeconds(2, "a4", "a5")).containsExactly(500L, 700L);
+    }
+
+    @Test
+    void shouldPredictNoStartInThePastBehindAnOverdueRun() {
+        addFinishedRun("a1", 10, null);
+        forecast.addRunningRun(createStartedRun("a2"), RunProgress.STARTING);
+
+        assertThat(predictSeconds(1, "a3")).containsExactly(100L);
+    }
+
+    @Test
+    void shouldPredictNothingBehindRunsOfUnknownDuration() {
+        forecast.addRunningRun(createStartedRun("a1"), RunProgress.STARTING);
+
+        assertThat(predictSeconds(2, "a2", "a3")).containsExactly(100L);
+    }
+
+    @Test
+    void shouldPredictNothingForARunThatDoesNotFit() {
+        assertThat(predictSeconds(0, "a1")).isEmpty();
+    }
+
+    private List<Long> predictSeconds(int maxRuns, String... runIds) {
+        AgentPool pool = new AgentPool(
+                List.of(new AgentPool.Agent("agent", ADDRESS, 8, new Capacity(100, maxRuns), Capacity.ZERO)));
+        Map<String, Estimate> estimates = forecast.estimateRuns(
+                Stream.of(runIds).map(QueueForecastTest::createQueuedRun).toList(), pool);
+        return Stream.of(runIds)
+                .filter(estimates::containsKey)
+                .map(runId -> estimates.get(runId).start().getEpochSecond())
+                .toList();
+    }
+
+    private void addFinishedRun(String runId, long durationSeconds, String abortCause) {
+        forecast.addFinishedRun(createStartedRun(runId)
+                .withCompletion(
+                        new RunArchives.Archive("", 0),
+                        new Completion(
+                                Instant.ofEpochSecond(durationSeconds),
+                                Outcome.FAIL,
+                                false,
+                                "",
+                                "",
+                                abortCause,
+                                null,
+                                List.of())));
+    }
+
+    private static RunProgress createProgress(String stage, String field, long seconds) {
+        ObjectNode progress = Json.MAPPER.valueToTree(RunProgress.STARTING);
+        return Json.MAPPER.convertValue(
+                progress.put("stage", stage)
+                        .put(field, Duration.ofSeconds(seconds).toString()),
+                RunProgress.class);
+    }
+
+    private static RunRecord createStartedRun(String runId) {
+        return createQueuedRun(runId)
+                .withAllocation(new Allocation(Instant.EPOCH, List.of(new Allocation.Share("agent", ADDRESS, 8)), 1));
+    }
+
+    private static RunRecord createQueuedRun(String runId) {
+        return RunRecord.createQueued(RegistryFixture.createSpec(runId, runId.substring(0, 1), "", ""));
+    }
+}
