@@ -217,6 +217,18 @@ Eight further seeds were clean on three commits. At b7cda31, seeds 418 and 420 w
 95 runs, 349 faults and 344,860 acknowledged attempts, with no wrong verdict and no lost attempt. Both mutants were caught at cef02be.
 
 In seed 416 the run's schedule archive was missing from the restored disks, so after `lab recover --accept-loss` the metric
-`effectcert_archives_under_replicated` never reached 0. We infer that the running coordinator deleted the archive before it noticed the rollback.
-It is not fixed. The untested idea is to check for a rollback before deleting archives, and to omit the schedule from
-`RunRecord.listStoredArchives` for a run whose results were lost.
+`effectcert_archives_under_replicated` never reached 0. `ArchiveMaintenanceTest` reproduces the loss. The
+registry was not the one that asked for the deletion: a coordinator outlived the restore, and its memory still held the run as finished.
+
+| Option | Result |
+|---|---|
+| Compare receipts before deleting, the first idea | Not built. The coordinator compares them with that same memory, so it would find nothing |
+| Require a rising renewal count before deleting | Not built. It misses a backup that was taken after the last renewal |
+| Chosen: read the purge or expiry from the registry just before each deletion | The test passes. It costs one read for each deleted copy |
+
+A run with lost results now requires no archive, since a backup can also lack one. That also covers a restore between the read and the deletion
+of a schedule.
+
+The client's hang is now reproduced too, although not shown to be what the audit met. Vert.x closes a failed call's connection only after
+flushing it, and then ignores the client's own, forcible shutdown. Against a peer that reads nothing, `JsonClientTest` did not end within
+60 s without the timeout.

@@ -42,7 +42,20 @@ followed the hosts' own:
 | 145 s into the load | 1,130, 1,119 | 2,140 | 3,801 |
 
 That engine opens a connection for each request, and its overloaded store kept about 65 open for each host. Each takes two descriptors on its host's agent, and
-two more on the store's if it is tunnelled. This projects to about 13,000 for the two runs, and the count was still rising. The exhaustion itself was not reproduced.
+two more on the store's if it is tunnelled. This projects to about 13,000 for the two runs, and the count was still rising.
+
+`benchmarks/lab/count-descriptors` later reproduced it, with both runs on one agent and 4 cores:
+
+| Version, workflows in flight for each host | Agent, peak | Hosts | Threads of hosts | Result |
+|---|---|---|---|---|
+| 0.2.0, before the load | 1,300 | 730 | 480 | |
+| 0.2.0, 16 | 14,618 | 8,346 | 6,468 | Still running. In another trial both runs ended with "the disk refused a write" |
+| 0.2.0, 32 | 19,985 | 13,073 | 8,856 | Exhausted 12 s into the load. The agent then fell to 133, so nothing leaked |
+| 0.3.0, 32 | 2,589 | 875 | 512 | Both still in the load after 170 s |
+
+The descriptors are proxied connections, two for each host thread that waits for the store. There were more than twice as many threads as workflows. By the
+engine's code, a store that is slower than the lease lets leases expire, and each host then starts 16 more threads at each poll. The paced load of 0.3.0
+never gets there, so the budget below has acted only in its tests.
 
 | Option | Drawback |
 |---|---|

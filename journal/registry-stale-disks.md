@@ -50,6 +50,10 @@ it by delaying every call for 1 s: no write succeeded in 60 s.
   reflection. On the capped machines it rose to 1.2 to 3.2 s on two members and twice that on the third, and a leader was
   elected within 7 s. Both runs in progress finished under the cap.
 
+Ratis 3.3.1 has no supported way: `DivisionPropertiesImpl` copies both timeouts into final fields, and only those of the first election are read from
+the settings again. Long fixed timeouts with our own calls of `startLeaderElection` would replace its failure detector with a new one. The reflection stays,
+and that test fails if an upgrade breaks it.
+
 ## Start-up
 
 From spawning three JVMs (C1 only, no application class archive) to the first write took 2.7 to 3.0 s at a load average

@@ -39,3 +39,16 @@ last, in a nested user namespace, and no capability is ever passed to the engine
 
 A wrong guess: that layers are well-formed tar archives. `umoci insert` 0.4.7 does not pad the last entry, and the first real
 image was refused as truncated.
+
+Another: that `index.json` is the better source when an archive also has `manifest.json`. Docker 25.0 listed layers there in the wrong order, and
+omitted untagged images (moby pull requests 47160 and 47232). Archives of real tools were then unpacked, from the test data of wagoodman/dive and from skopeo 1.9.3:
+
+| Archive | Before | Now |
+|---|---|---|
+| `docker save` in the old layout, kaniko, and skopeo's `docker-archive` | Unpacked | Unpacked |
+| `docker save` in the OCI layout | Refused as corrupt | Unpacked |
+| skopeo's `zstd` and `zstd:chunked` | Refused | Unpacked |
+| OCI archives with gzip, eStargz and plain layers, read as for arm64 | Not tried | Unpacked |
+
+Every layer is now written uncompressed while it is checked, so umoci needs no decompressor. That takes as much scratch space again as the
+image, and headers therefore count towards its limit.

@@ -48,7 +48,11 @@ export async function readEntries(file) {
  */
 export function writeRedactedArchive(entries, keptPaths) {
   const contentPathsByPath = new Map(entries.map((entry) => [entry.path, entry.contentPath]));
-  const missingPath = keptPaths.find((path) => !contentPathsByPath.has(path));
+  // Such a file would silently become zeros.
+  const missingPath = keptPaths.find((path) => {
+    const contentPath = contentPathsByPath.get(path);
+    return contentPath === undefined || contentPathsByPath.get(contentPath) !== contentPath;
+  });
   if (missingPath !== undefined) {
     throw new Error(`this page cannot read the entry ${missingPath}; use effectcert submit`);
   }
