@@ -1,0 +1,1 @@
+"""Workflow engines for a blind trial of a duplicate-execution checker."""

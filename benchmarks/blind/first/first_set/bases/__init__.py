@@ -1,0 +1,1 @@
+"""Base architectures. Each is correct by itself."""

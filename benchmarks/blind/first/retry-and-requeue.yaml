@@ -1,0 +1,14 @@
+name: retry-and-requeue
+guarantee: effectively-once
+files: [first_set]
+timings:
+  takeoverTimeout: 1500ms # below the 2 s lease less the 400 ms renewal interval
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 7s # above the longest ack timeout, a backoff, a lease and a poll interval together
+host:
+  command: [python3, -BS, -m, first_set, engines.retry_and_requeue, host]
+services:
+  - name: store
+    command: [python3, -BS, -m, first_set, engines.retry_and_requeue, store]
+    claimLink: true
