@@ -64,6 +64,15 @@ class Http1FramerTest extends FramerFixture {
     }
 
     @Test
+    void shouldNameRequestByEveryDistinctSqlStatementInItsBody() {
+        String body = """
+                {"payload": "%s", "batch": ["\\n  UPDATE jobs SET owner = 'a'", "SELECT 1", "SELECT 2"]}""".formatted("x".repeat(16_384));
+        sendFromClient("POST /sql HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s".formatted(body.length(), body));
+
+        assertThat(listMessages()).containsExactly("REQUEST POST /sql UPDATE jobs SET owner = ?; SELECT ?");
+    }
+
+    @Test
     void shouldFrameBurstsAfterAnUpgrade() {
         sendFromClient("GET /socket HTTP/1.1\r\nUpgrade: other\r\n\r\n");
         sendFromServer("HTTP/1.1 101 Switching Protocols\r\nUpgrade: other\r\n\r\n");
