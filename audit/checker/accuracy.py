@@ -52,7 +52,8 @@ def check_every_repeat_reported(_history: History, run: Run) -> Iterator[str]:
         reported_count = run.verdict["coverage"]["explainedRepeatCount"]
     else:
         return
-    if reported_count != (count := len(find_repeated_steps(run.bundle.find_engine_attempts()))):
+    count = sum(len(find_repeated_steps(part.bundle.find_engine_attempts())) for part in run.list_deployments())
+    if reported_count != count:
         yield f"the verdict reports {reported_count} repeated steps, but the evidence has {count}"
 
 
@@ -66,8 +67,12 @@ def check_pass_needs_every_effect(_history: History, run: Run) -> Iterator[str]:
 
 def check_altered_payload_blocks(_history: History, run: Run) -> Iterator[str]:
     """The engine alters a payload only after the step's own was acknowledged, so that step has two payloads."""
-    payloads = {(attempt.logical_id, attempt.payload) for attempt in run.bundle.find_engine_attempts()}
-    altered_count = len(payloads) - len({logical_id for logical_id, _ in payloads})
+    payloads = {
+        (deployment.bundle.cell, attempt.logical_id, attempt.payload)
+        for deployment in run.list_deployments()
+        for attempt in deployment.bundle.find_engine_attempts()
+    }
+    altered_count = len(payloads) - len({(cell, logical_id) for cell, logical_id, _ in payloads})
     reasons = run.find_reasons("unobservable")
     if run.outcome in ("pass", "blocked") and bool(altered_count) != ("payload-altered" in reasons):
         yield f"{run.outcome} for {sorted(reasons)}, although the evidence has {altered_count} altered payloads"

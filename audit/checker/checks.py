@@ -42,7 +42,6 @@ RUN_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
     accuracy.check_expected_outcome,
     reproducibility.check_run_follows_printed_plan,
     scenarios.check_pass_needs_every_scenario,
-    scenarios.check_staged_faults_landed,
     scenarios.check_scenario_counts,
     integrity.check_bundle_format,
     integrity.check_stored_schedule,

@@ -130,7 +130,7 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     reads: list[ResourceRead] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)
-    # The scenarios and spares that `effectcert plan` printed, by schedule digest.
+    # The scenarios that `effectcert plan` printed, by schedule digest.
     planned_scenarios: dict[str, list[JsonObject]] = field(default_factory=dict)
     # The runs that the lab reported as cancelled before their start.
     dequeued_run_ids: set[str] = field(default_factory=set)

@@ -1,6 +1,5 @@
 """Sends requests and runs commands whose results the docs specify, and records each expected and actual result."""
 
-import itertools
 import json
 import shutil
 import subprocess
@@ -40,8 +39,7 @@ class Prober:
     def record_plans(self, submissions: list[Submission]) -> None:
         for submission in {submission.plan_inputs: submission for submission in submissions}.values():
             plan = self._compute_plan(submission)
-            scenarios = list(itertools.chain(plan["scenarios"], *plan["spareRounds"]))
-            self._log.append_record("plan", schedule_digest=plan["scheduleDigest"], scenarios=scenarios)
+            self._log.append_record("plan", schedule_digest=plan["scheduleDigest"], scenarios=plan["scenarios"])
 
     def probe_and_purge_run(self) -> None:
         run_id, run_request = next(iter(self._client.requests.items()))

@@ -14,7 +14,7 @@ POLL_INTERVAL_S = 0.3
 # Reading every ended run in each poll would delay the reads that bound the time of a seal.
 ENDED_RUNS_PER_POLL = 6
 STAGES = (
-    *("queued", "services", "hosts", "controls", "races", "scenarios", "service-restarts"),
+    *("queued", "services", "hosts", "controls", "races", "scenarios"),
     *("load", "healing", "quiet", "judging", "publishing", "reporting"),
 )
 

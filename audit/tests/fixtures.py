@@ -18,7 +18,7 @@ QUIET_WINDOW_S = Workload(Variant.CORRECT).quiet_window_s
 EFFECT_TIME = 100.0
 SEALED_TIME = EFFECT_TIME + QUIET_WINDOW_S + 1
 SEAL_ID = (0, 1_000_000)
-SLOW_STEP_SCENARIO = {"id": 0, "name": "slow-step"}
+SLOW_STEP_SCENARIO = {"name": "slow-step", "experiment": {"injections": [{"action": "hold-step"}]}, "required": True}
 
 
 def encode_varint(value):
@@ -70,9 +70,9 @@ def add_stored_effect(run, call, agent=0, time_s=0):
     run.verdict["counts"]["effects"] += 1
 
 
-def add_event(run, type_name, event, agent=0, time_s=0):
+def add_event(run, type_name, event, agent=0, time_s=0, cell=None):
     sequence = len(run.bundle.records)
-    run.bundle.records[agent, sequence] = EvidenceRecord(agent, sequence, time_s * 10**9, type_name, event)
+    run.bundle.records[agent, sequence] = EvidenceRecord(agent, sequence, time_s * 10**9, type_name, event, cell=cell)
 
 
 def add_cell_call(run, call, refusal=None, is_stored=True, time_s=0):
@@ -87,8 +87,11 @@ def add_cell_call(run, call, refusal=None, is_stored=True, time_s=0):
     run.bundle.records[header[:2]] = record
 
 
-def add_scenario_result(run, scenario, result):
-    add_event(run, "ScenarioEnded", {"scenario": scenario["id"], "result": result})
+def add_scenario_attempt(run, scenario, result, events):
+    """Adds an attempt that has `events`, and counts it in the verdict as `result`."""
+    start = ("ExperimentStarted", {"experiment": scenario["experiment"]})
+    for type_name, event in [start, *events, ("ExperimentEnded", {})]:
+        add_event(run, type_name, event, cell=1)
     rows = {row["name"]: row for row in run.verdict["coverage"]["scenarios"]}
     row = rows.setdefault(scenario["name"], {"name": scenario["name"], "attempted": 0, "staged": 0, "inapplicable": 0})
     row["attempted"] += 1
@@ -151,7 +154,7 @@ def build_run(directory, variant, outcome, step_count, race_count):
         run.calls += [GatewayCall(host, 1, "/v1/claim-entries", dict(body), 1.0 + host, 3.0, 204) for host in (0, 1)]
     for step in range(step_count):
         add_stored_effect(run, build_effect_call(step, f"first-{step}"))
-    add_scenario_result(run, SLOW_STEP_SCENARIO, "staged")
+    add_scenario_attempt(run, SLOW_STEP_SCENARIO, "staged", [("ActionApplied", {"injection": 0})])
     write_certificate(run, directory / "key.pem")
     return run
 

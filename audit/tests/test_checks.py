@@ -16,7 +16,7 @@ from audit.tests.fixtures import (
     SEAL_ID,
     add_cell_call,
     add_event,
-    add_scenario_result,
+    add_scenario_attempt,
     add_stored_effect,
     build_effect_call,
     build_fault,
@@ -96,21 +96,24 @@ class ChecksTest(unittest.TestCase):
     def add_probe(self, topic, expected, actual, output=""):
         self.history.probes.append(Probe(topic, "GET /runs/fail", [expected], actual, output))
 
-    def add_fault_scenario(self, fault_kind, result=None):
-        """Adds a scenario to the plan and, unless `result` is None, its result to the passing run."""
-        scenarios = self.history.get_planned_scenarios(self.passed)
-        fault = {"id": 100 + len(scenarios), "kind": fault_kind}
-        scenarios.append({"id": len(scenarios), "name": f"{fault_kind}/after-claim", "fault": fault})
-        if result:
-            add_scenario_result(self.passed, scenarios[-1], result)
-        return fault
+    def plan_scenario(self, *actions):
+        experiment = {"injections": [{"action": action} for action in actions]}
+        scenario = {"name": actions[0], "experiment": experiment, "required": True}
+        if scenario not in (scenarios := self.history.get_planned_scenarios(self.passed)):
+            scenarios.append(scenario)
+        return scenario
 
-    def add_inapplicable_scenario(self, fault_kind="partition", is_started=True, skip_reason="not-confirmed"):
-        fault = self.add_fault_scenario(fault_kind, "inapplicable")
-        if is_started:
-            add_event(self.passed, "FaultStarted", {"fault": fault["id"]})
-        add_event(self.passed, "FaultSkipped", {"fault": fault["id"], "reason": skip_reason})
-        return fault
+    def add_fault_attempt(self, fault_kind, result, *events, fault_count=1):
+        """Adds an attempt in which every action was applied, and the first declared a fault."""
+        applications = [("ActionApplied", {"injection": index}) for index in range(fault_count)]
+        declaration = ("FaultDeclared", {"fault": {"id": 0, "kind": fault_kind}})
+        scenario = self.plan_scenario(*[fault_kind] * fault_count)
+        add_scenario_attempt(self.passed, scenario, result, [declaration, *applications, *events])
+
+    def add_inapplicable_scenario(self, *events, fault_kind="partition", is_started=True, skip_reason="not-confirmed"):
+        starts = [("FaultStarted", {"fault": 0})] if is_started else []
+        skip = ("FaultSkipped", {"fault": 0, "reason": skip_reason})
+        self.add_fault_attempt(fault_kind, "inapplicable", *starts, *events, skip)
 
     def test_accepts_clean_history(self):
         self.assert_violations()
@@ -247,33 +250,29 @@ class ChecksTest(unittest.TestCase):
         self.assert_violations("check_run_follows_printed_plan", "check_scenario_counts")
 
     def test_reports_pass_with_scenario_that_never_ran(self):
-        self.add_fault_scenario("pause")
+        self.plan_scenario("pause")
         self.assert_violations("check_pass_needs_every_scenario")
 
-    def test_reports_pass_with_disturbed_scenario(self):
-        self.add_fault_scenario("pause", "disturbed")
+    def test_reports_pass_with_scenario_that_missed_its_point(self):
+        add_scenario_attempt(self.passed, self.plan_scenario("pause"), None, [])
         self.assert_violations("check_pass_needs_every_scenario")
 
-    def test_accepts_pass_with_staged_spare(self):
-        self.add_fault_scenario("pause", "anchor-not-reached")
-        fault = self.add_fault_scenario("pause", "staged")
-        add_event(self.passed, "FaultLanded", {"fault": fault["id"]})
+    def test_accepts_pass_with_staged_retry(self):
+        add_scenario_attempt(self.passed, self.plan_scenario("pause"), None, [])
+        self.add_fault_attempt("pause", "staged", ("FaultLanded", {"fault": 0}))
         self.assert_violations()
 
     def test_reports_staged_scenario_with_unconfirmed_crash(self):
-        self.add_fault_scenario("crash", "staged")
-        self.assert_violations("check_staged_faults_landed")
+        self.add_fault_attempt("crash", "staged")
+        self.assert_violations("check_pass_needs_every_scenario", "check_scenario_counts")
 
     def test_reports_staged_scenario_with_unconfirmed_lost_reply(self):
-        self.add_fault_scenario("lost-reply", "staged")
-        self.assert_violations("check_staged_faults_landed")
+        self.add_fault_attempt("lost-reply", "staged")
+        self.assert_violations("check_pass_needs_every_scenario", "check_scenario_counts")
 
-    def test_requires_successor_crash_unless_at_most_once(self):
-        add_event(self.passed, "FaultLanded", {"fault": self.add_fault_scenario("crash", "staged")["id"]})
-        self.history.get_planned_scenarios(self.passed)[-1]["successorFault"] = {"id": 200, "kind": "crash"}
-        self.assert_violations("check_staged_faults_landed")
-        change_workload(self.passed, guarantee=Guarantee.AT_MOST_ONCE)
-        self.assert_violations()
+    def test_reports_staged_scenario_without_its_second_crash(self):
+        self.add_fault_attempt("crash", "staged", ("FaultLanded", {"fault": 0}), fault_count=2)
+        self.assert_violations("check_pass_needs_every_scenario", "check_scenario_counts")
 
     def test_accepts_pass_only_after_second_inapplicable_run(self):
         self.add_inapplicable_scenario()
@@ -283,23 +282,23 @@ class ChecksTest(unittest.TestCase):
 
     def test_reports_pass_with_inapplicable_fault_that_landed(self):
         self.add_inapplicable_scenario()
-        add_event(self.passed, "FaultLanded", {"fault": self.add_inapplicable_scenario()["id"]})
-        self.assert_violations("check_pass_needs_every_scenario")
+        self.add_inapplicable_scenario(("FaultLanded", {"fault": 0}))
+        self.assert_violations("check_pass_needs_every_scenario", "check_scenario_counts")
 
     def test_reports_pass_with_inapplicable_fault_that_never_started(self):
         self.add_inapplicable_scenario()
         self.add_inapplicable_scenario(is_started=False)
-        self.assert_violations("check_pass_needs_every_scenario")
+        self.assert_violations("check_pass_needs_every_scenario", "check_scenario_counts")
 
     def test_reports_pass_with_inapplicable_fault_without_target(self):
         self.add_inapplicable_scenario()
         self.add_inapplicable_scenario(skip_reason="target-unavailable")
-        self.assert_violations("check_pass_needs_every_scenario")
+        self.assert_violations("check_pass_needs_every_scenario", "check_scenario_counts")
 
     def test_reports_pass_with_inapplicable_crash(self):
-        self.add_inapplicable_scenario("crash")
-        self.add_inapplicable_scenario("crash")
-        self.assert_violations("check_pass_needs_every_scenario")
+        self.add_inapplicable_scenario(fault_kind="crash")
+        self.add_inapplicable_scenario(fault_kind="crash")
+        self.assert_violations("check_pass_needs_every_scenario", "check_scenario_counts")
 
     def test_reports_overstated_inapplicable_count(self):
         self.passed.verdict["coverage"]["scenarios"][0]["inapplicable"] += 1
@@ -532,7 +531,7 @@ class ChecksTest(unittest.TestCase):
     def test_reports_missed_duplicate_in_cell(self):
         for execution_id in ("first", "second"):
             add_cell_call(self.passed, build_effect_call(0, execution_id))
-        self.assert_violations("check_no_missed_duplicate")
+        self.assert_violations("check_no_missed_duplicate", "check_every_repeat_reported")
 
     def test_reports_lost_attempt_of_cell(self):
         add_cell_call(self.passed, build_effect_call(0, "cell"), is_stored=False)

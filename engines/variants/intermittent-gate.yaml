@@ -1,4 +1,4 @@
-# Omits the gate in every fifth workflow, so some scenarios need their spares.
+# Omits the gate in every fifth workflow, so some scenarios need a second attempt.
 name: intermittent-gate
 guarantee: exactly-once
 files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]

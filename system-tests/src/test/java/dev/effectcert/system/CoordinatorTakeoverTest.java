@@ -25,17 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 class CoordinatorTakeoverTest {
     static final List<String> STAGES = List.of(
-            "services",
-            "hosts",
-            "controls",
-            "races",
-            "scenarios",
-            "service-restarts",
-            "load",
-            "healing",
-            "quiet",
-            "judging",
-            "publishing");
+            "services", "hosts", "controls", "races", "scenarios", "load", "healing", "quiet", "judging", "publishing");
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

@@ -85,7 +85,7 @@ final class DaemonLab implements AutoCloseable {
         RunDescription run =
                 new RunDescription(runId, "test", "sha256:0", 4, manifest, Profiles.load(profile.toString()), 2, 1, 1);
         // In a run with experiments, the second agent holds only cells.
-        run = run.withCellAgents(run.hasCells() ? 1 : 0);
+        run = run.withCellAgents(run.profile().findExperiments().isPresent() ? 1 : 0);
         Placement placement =
                 new Placement(StepTokens.generateKey(), List.of(addresses.subList(0, 3)), addresses.subList(3, 5));
         return new RunRegistration(run, placement.encodeJson(), Instant.now());

@@ -1,17 +1,12 @@
 package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
@@ -28,15 +23,11 @@ class DbosAdapterTest extends AbstractAdapterTest {
                 "dbos/shared-executor-id.yaml", Outcome.FAIL, Requirement.SINGLE_EFFECT, Reason.UNJUSTIFIED_REPEAT);
 
         // Other restarts cause repeats by chance, and verdict.json keeps only the first findings.
-        RunEvidence evidence = new RunEvidence(directory.resolve("out"));
-        List<Finding> findings = new ArrayList<>();
-        Judge.judgeEvidence(evidence.bundle, (_, finding) -> findings.add(finding));
-        assertThat(evidence.listStagedScenarios())
-                .filteredOn(scenario -> scenario.kind() == Scenario.Kind.RIVAL_RESTART)
-                .isNotEmpty()
-                .allSatisfy(scenario -> assertThat(findings)
-                        .extracting(Finding::step, Finding::reason)
-                        .contains(tuple(scenario.step(), Reason.UNJUSTIFIED_REPEAT)));
+        assertThat(new RunEvidence(directory.resolve("out"))
+                        .judgeScenario("rival-restart")
+                        .findings())
+                .extracting(Finding::reason)
+                .contains(Reason.UNJUSTIFIED_REPEAT);
     }
 
     @Test

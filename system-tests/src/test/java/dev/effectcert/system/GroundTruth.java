@@ -45,20 +45,22 @@ final class GroundTruth {
     private final Function<String, PlannedWorkflow> workflowsById;
 
     GroundTruth(Path logDirectory, Plan plan) throws IOException {
-        this(logDirectory, id -> plan.getWorkflows().get(Integer.parseInt(id.replace("workflow-", ""))));
+        this(logDirectory, "host-", id -> plan.getWorkflows().get(Integer.parseInt(id.replace("workflow-", ""))));
     }
 
     GroundTruth(Path logDirectory, CellEvidence cell) throws IOException {
         this(
                 logDirectory,
+                "cell-" + cell.getCell() + "-",
                 cell.getPlan().getWorkflows().stream()
                                 .collect(Collectors.toMap(
                                         workflow -> cell.getWorkflowId(workflow.index()), Function.identity()))::get);
     }
 
-    private GroundTruth(Path logDirectory, Function<String, PlannedWorkflow> workflowsById) throws IOException {
+    private GroundTruth(Path logDirectory, String directoryPrefix, Function<String, PlannedWorkflow> workflowsById)
+            throws IOException {
         this.workflowsById = workflowsById;
-        List<Line> lines = readLines(logDirectory);
+        List<Line> lines = readLines(logDirectory, directoryPrefix);
         lines.stream().filter(line -> line.getText("event").equals("start")).forEach(this::addStart);
         for (Line line : lines) {
             switch (line.getText("event")) {
@@ -75,12 +77,12 @@ final class GroundTruth {
         }
     }
 
-    private static List<Line> readLines(Path logDirectory) throws IOException {
+    private static List<Line> readLines(Path logDirectory, String directoryPrefix) throws IOException {
         List<Line> lines = new ArrayList<>();
         try (Stream<Path> files = Files.walk(logDirectory)) {
             for (Path file : files.toList()) {
                 Matcher name = FILE_NAME.matcher(file.getFileName().toString());
-                if (name.matches()) {
+                if (name.matches() && file.getParent().getFileName().toString().startsWith(directoryPrefix)) {
                     Sender sender = new Sender(Integer.parseInt(name.group(1)), Integer.parseInt(name.group(2)));
                     String text = Files.readString(file);
                     // SIGKILL can end a write between two pages, and then what the line announces never happened.

@@ -20,27 +20,32 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Compares a variant's verdict with its hosts' private logs, step by step. */
 final class GroundTruthComparison {
     private final Verdict verdict;
     private final GroundTruth truth;
-    private final boolean isReplay;
+    /** Null for the main deployment. */
+    private final Integer cell;
+
     private final Map<Request, Integer> witnessedCounts = new HashMap<>();
-    private final Map<Requirement, List<Finding>> findings = new EnumMap<>(Requirement.class);
+    private final Map<Requirement, List<Finding>> findings;
     private final List<Request> deliveredRequests;
 
-    private GroundTruthComparison(Path outputDirectory) throws IOException {
-        RunEvidence evidence = new RunEvidence(outputDirectory);
-        verdict = CommandProcess.readVerdict(outputDirectory);
-        Path logDirectory = outputDirectory.resolve("logs");
-        truth = evidence.source instanceof CellEvidence cell
-                ? new GroundTruth(logDirectory, cell)
+    private GroundTruthComparison(
+            RunEvidence evidence, Path logDirectory, Verdict verdict, Map<Requirement, List<Finding>> findings)
+            throws IOException {
+        this.verdict = verdict;
+        this.findings = findings;
+        truth = evidence.source instanceof CellEvidence source
+                ? new GroundTruth(logDirectory, source)
                 : new GroundTruth(logDirectory, evidence.plan);
-        isReplay = evidence.source instanceof CellEvidence;
+        cell = evidence.source instanceof CellEvidence source ? source.getCell() : null;
         for (var record :
                 evidence.listEvents(Attempt.class, attempt -> attempt.sender().isEngineHost())) {
             Attempt attempt = record.event();
@@ -48,12 +53,7 @@ final class GroundTruthComparison {
                     attempt.step(), attempt.sender(), attempt.logicalId(), attempt.deliveryId(), attempt.executionId());
             witnessedCounts.merge(request, 1, Integer::sum);
         }
-        // The published verdict keeps only the first few findings of each reason.
-        Verdict rejudged = Judge.judgeEvidence(
-                evidence.bundle,
-                (requirement, finding) -> findings.computeIfAbsent(requirement, _ -> new ArrayList<>())
-                        .add(finding));
-        assertThat(rejudged.requirements()).isEqualTo(verdict.requirements());
+
         // A host cannot know whether a request without an ack arrived, so the evidence decides only that.
         deliveredRequests = truth.sendCounts.keySet().stream()
                 .filter(request -> truth.ackCounts.containsKey(request) || witnessedCounts.containsKey(request))
@@ -61,13 +61,29 @@ final class GroundTruthComparison {
     }
 
     static void assertMatchesGroundTruth(Path outputDirectory) throws IOException {
-        GroundTruthComparison comparison = new GroundTruthComparison(outputDirectory);
-        comparison.assertCounts();
-        comparison.assertRepeats();
-        comparison.assertLosses();
-        comparison.assertSharedIds(Request::logicalId, Reason.SHARED_LOGICAL_ID);
-        comparison.assertSharedIds(Request::deliveryId, Reason.SHARED_DELIVERY_ID);
-        comparison.assertUnstableIds();
+        RunEvidence evidence = new RunEvidence(outputDirectory);
+        Verdict verdict = CommandProcess.readVerdict(outputDirectory);
+        // The published verdict keeps only the first few findings of each reason.
+        Map<Requirement, List<Finding>> findings = new EnumMap<>(Requirement.class);
+        Verdict rejudged = Judge.judgeEvidence(
+                evidence.bundle,
+                (requirement, finding) -> findings.computeIfAbsent(requirement, _ -> new ArrayList<>())
+                        .add(finding));
+        assertThat(rejudged.requirements()).isEqualTo(verdict.requirements());
+        for (RunEvidence deployment : Stream.concat(Stream.of(evidence), evidence.readCells().stream())
+                .toList()) {
+            new GroundTruthComparison(deployment, outputDirectory.resolve("logs"), verdict, findings)
+                    .assertDeployment();
+        }
+    }
+
+    private void assertDeployment() {
+        assertCounts();
+        assertRepeats();
+        assertLosses();
+        assertSharedIds(Request::logicalId, Reason.SHARED_LOGICAL_ID);
+        assertSharedIds(Request::deliveryId, Reason.SHARED_DELIVERY_ID);
+        assertUnstableIds();
     }
 
     private void assertCounts() {
@@ -76,7 +92,7 @@ final class GroundTruthComparison {
                 .as("attempts of %s", request)
                 .isBetween(truth.ackCounts.getOrDefault(request, 0), sendCount));
         // A verdict counts the attempts of the main deployment only.
-        if (isReplay) {
+        if (cell != null) {
             return;
         }
         assertThat(verdict.counts().attempts())
@@ -154,7 +170,8 @@ final class GroundTruthComparison {
 
     private List<Integer> listSteps(Requirement requirement, Reason... reasons) {
         return findings.getOrDefault(requirement, List.of()).stream()
-                .filter(finding -> List.of(reasons).contains(finding.reason()))
+                .filter(finding ->
+                        Objects.equals(finding.cell(), cell) && List.of(reasons).contains(finding.reason()))
                 .map(Finding::step)
                 .sorted()
                 .toList();

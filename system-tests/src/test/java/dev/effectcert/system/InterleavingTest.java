@@ -4,30 +4,39 @@ import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
-import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Profile;
-import dev.effectcert.plan.Scenario;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
+import dev.effectcert.verdict.experiment.ExperimentResult;
+import dev.effectcert.verdict.history.Recorded;
 import java.nio.file.Path;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks in the evidence of one run that each scenario forced its interleaving, and that the load kept its limits. */
 class InterleavingTest {
@@ -40,144 +49,125 @@ class InterleavingTest {
     }
 
     @Test
-    void shouldLandEveryStagedFault() {
-        assertThat(streamFaultScenarios(Fault.Kind.values()))
-                .isNotEmpty()
-                .allSatisfy(scenario -> assertThat(getLandingNs(scenario)).isLessThanOrEqualTo(getHealingNs(scenario)));
+    void shouldStageEveryScenario() {
+        assertThat(ExperimentJudge.judgeCells(evidence.bundle).experiments().values())
+                .hasSameSizeAs(evidence.plan.getScenarios())
+                .allMatch(ExperimentResult::hasLanded);
     }
 
-    @Test
-    void shouldKeepOwnerDownUntilAnotherHostHasDeliveredTheNextStep() {
-        assertThat(streamFaultScenarios(Fault.Kind.CRASH, Fault.Kind.PAUSE))
-                .hasSize(6)
-                .allSatisfy(scenario -> {
-                    var next = evidence.listEvents(Attempt.class, attempt -> attempt.step() == scenario.step() + 1)
-                            .getFirst();
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "crash/after-claim",
+                "crash/effect-stored",
+                "crash/after-ack",
+                "pause/after-claim",
+                "pause/effect-stored",
+                "pause/after-ack"
+            })
+    void shouldKeepOwnerDownUntilAnotherHostHasDeliveredTheNextStep(String name) {
+        StagedScenario scenario = new StagedScenario(name);
+        Recorded<Attempt> next = scenario.listAttempts(1).getFirst();
 
-                    assertThat(next.event().sender().host()).isNotEqualTo(scenario.owner());
-                    assertThat(next.timeNs()).isBetween(getLandingNs(scenario), getHealingNs(scenario));
-                });
-    }
-
-    @Test
-    void shouldEndNoProcessOfAPairAfterItsOwnerWasDisplaced() {
-        assertThat(streamFaultScenarios(Fault.Kind.PAUSE, Fault.Kind.PARTITION))
-                .isNotEmpty()
-                .allSatisfy(displacement -> assertThat(streamFaultScenarios(Fault.Kind.CRASH, Fault.Kind.STOP))
-                        .filteredOn(
-                                exit -> exit.owner() == displacement.owner() || exit.rival() == displacement.owner())
-                        .allMatch(exit -> getLandingNs(exit) < getLandingNs(displacement)));
+        assertThat(next.event().sender().host()).isNotEqualTo(scenario.getOwner());
+        assertThat(next.timeNs())
+                .isBetween(scenario.getTimeNs(FaultLanded.class), scenario.getTimeNs(FaultHealed.class));
     }
 
     @Test
     void shouldResumeStaleOwnerBetweenItsSuccessorsEffectAndTheNextStep() {
-        Scenario scenario = getScenario(Scenario.Kind.STALE_OWNER);
-        var delivery = evidence.listEvents(Attempt.class, attempt -> attempt.step() == scenario.step())
-                .getFirst();
+        StagedScenario scenario = new StagedScenario("stale-owner");
+        Recorded<Attempt> delivery = scenario.listAttempts(0).getFirst();
 
-        assertThat(delivery.event().sender().host()).isNotEqualTo(scenario.owner());
-        assertThat(getHealingNs(scenario))
+        assertThat(delivery.event().sender().host()).isNotEqualTo(scenario.getOwner());
+        assertThat(scenario.getTimeNs(FaultHealed.class))
                 .isBetween(
-                        delivery.timeNs(),
-                        evidence.getFirstTimeNs(Attempt.class, attempt -> attempt.step() == scenario.step() + 1));
+                        delivery.timeNs(), scenario.listAttempts(1).getFirst().timeNs());
     }
 
     @Test
     void shouldMakeOwnerRetryAfterAWithheldAck() {
-        Scenario scenario =
-                streamFaultScenarios(Fault.Kind.WITHHELD_ACK).findFirst().orElseThrow();
+        StagedScenario scenario = new StagedScenario("withheld-ack/effect-stored");
 
-        assertThat(evidence.listEvents(
-                        Attempt.class,
-                        attempt -> attempt.step() == scenario.step()
-                                && attempt.sender().host() == scenario.owner()))
+        assertThat(scenario.listAttempts(0))
+                .filteredOn(attempt -> attempt.event().sender().host() == scenario.getOwner())
                 .hasSizeGreaterThan(1);
     }
 
     @Test
-    void shouldHoldSlowStepUntilTheRecoveryDeadlineWhileTheRivalContends() {
-        Scenario scenario = getScenario(Scenario.Kind.SLOW_STEP);
-        long entryNs = evidence.getFirstTimeNs(GateEntered.class, entry -> entry.step() == scenario.step());
+    void shouldHoldSlowStepUntilTheRecoveryDeadlineWhileRivalsContend() {
+        StagedScenario scenario = new StagedScenario("slow-step");
+        long entryNs = scenario.getTimeNs(GateEntered.class);
+        long openingNs = scenario.getTimeNs(GateOpened.class);
 
-        assertThat(getOpeningNs(scenario) - entryNs)
+        assertThat(openingNs - entryNs)
                 .isGreaterThanOrEqualTo(
                         evidence.plan.getManifest().timings().recoveryDeadline().toNanos());
-        assertThat(evidence.getFirstTimeNs(
-                        ClaimReported.class,
-                        result -> result.step() == scenario.step()
-                                && result.sender().host() == scenario.rival()))
-                .isBetween(entryNs, getOpeningNs(scenario));
+        assertThat(scenario.listEvents(ClaimReported.class))
+                .anyMatch(result -> result.event().sender().host() != scenario.getOwner()
+                        && result.timeNs() > (entryNs + openingNs) / 2
+                        && result.timeNs() < openingNs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rival-restart", "service-restart"})
+    void shouldHoldOwnerAtTheGateForTheOverrunTimeAfterARestart(String name) {
+        StagedScenario scenario = new StagedScenario(name);
+
+        assertThat(scenario.getTimeNs(GateOpened.class) - scenario.getTimeNs(FaultHealed.class))
+                .isGreaterThanOrEqualTo(evidence.plan.getOverrunTime().toNanos());
     }
 
     @Test
-    void shouldHoldOwnerAtTheGateForTheStartupRecoveryTimeAfterARestart() {
-        assertThat(Stream.of(Scenario.Kind.RIVAL_RESTART, Scenario.Kind.SERVICE_RESTART)
-                        .map(InterleavingTest::getScenario))
-                .allSatisfy(scenario -> assertThat(getOpeningNs(scenario) - getHealingNs(scenario))
-                        .isGreaterThanOrEqualTo(
-                                evidence.plan.getStartupRecoveryTime().toNanos()));
-    }
+    void shouldSubmitToEveryHostBeforeDuringAndAfterTheStep() {
+        StagedScenario scenario = new StagedScenario("repeated-submission");
+        long entryNs = scenario.getTimeNs(GateEntered.class);
+        long completionNs = scenario.getTimeNs(WorkflowCompleted.class);
 
-    @Test
-    void shouldSubmitOnBothHostsBeforeDuringAndAfterTheStep() {
-        Scenario scenario = getScenario(Scenario.Kind.REPEATED_SUBMISSION);
-        long entryNs = evidence.getFirstTimeNs(GateEntered.class, entry -> entry.step() == scenario.step());
-        long completionNs =
-                evidence.getFirstTimeNs(WorkflowCompleted.class, event -> event.workflow() == scenario.workflow());
-
-        assertThat(evidence.listEvents(WorkflowSubmitted.class, event -> event.workflow() == scenario.workflow()))
-                .extracting(record ->
-                        record.timeNs() < entryNs ? "before" : record.timeNs() < completionNs ? "during" : "after")
-                .containsExactly("before", "before", "during", "during", "after", "after");
+        Map<String, Set<Integer>> hostsByPeriod = scenario.listEvents(WorkflowSubmitted.class).stream()
+                .collect(Collectors.groupingBy(
+                        record -> record.timeNs() < entryNs
+                                ? "before"
+                                : record.timeNs() < completionNs ? "during" : "after",
+                        Collectors.mapping(record -> record.event().host(), Collectors.toSet())));
+        assertThat(hostsByPeriod.values()).hasSize(3).containsOnly(Set.of(0, 1, 2));
     }
 
     @Test
     void shouldCrashOwnerAndServicesAndThenSuccessorAtTheirDeliveries() {
-        Scenario scenario = getScenario(Scenario.Kind.SUCCESSOR_CRASH);
-        var attempts = evidence.listEvents(Attempt.class, attempt -> attempt.step() == scenario.step());
-        long successorCrashNs = evidence.getFirstTimeNs(
-                FaultLanded.class,
-                event -> event.fault() == scenario.successorFault().id());
+        StagedScenario scenario = new StagedScenario("successor-crash");
+        List<Recorded<Attempt>> attempts = scenario.listAttempts(0);
 
-        assertThat(List.of(getLandingNs(scenario), getLandingNs(getScenario(Scenario.Kind.SERVICE_RESTART))))
-                .allSatisfy(crashNs ->
-                        assertThat(crashNs).isBetween(attempts.getFirst().timeNs(), successorCrashNs));
+        assertThat(scenario.listEvents(FaultLanded.class))
+                .hasSize(3)
+                .allSatisfy(crash -> assertThat(crash.timeNs())
+                        .isBetween(
+                                attempts.getFirst().timeNs(), attempts.getLast().timeNs()));
         assertThat(attempts.stream().map(attempt -> attempt.event().sender()).distinct())
                 .hasSizeGreaterThanOrEqualTo(3);
-        assertThat(attempts.getLast().timeNs()).isGreaterThan(successorCrashNs);
     }
 
-    @Test
-    void shouldCrashEachBranchBetweenItsSiblingsEffectAndItsOwn() {
-        assertThat(evidence.plan.getScenarios())
-                .filteredOn(scenario -> scenario.kind() == Scenario.Kind.BRANCH_CRASH)
-                .hasSize(2)
-                .allSatisfy(scenario -> {
-                    int firstBranch =
-                            evidence.plan.getWorkflowOfStep(scenario.step()).firstStep() + 1;
-                    int sibling = scenario.step() == firstBranch ? firstBranch + 1 : firstBranch;
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void shouldCrashEachBranchBetweenItsSiblingsEffectAndItsOwn(int branch, int sibling) {
+        StagedScenario scenario = new StagedScenario("branch-crash/" + branch);
 
-                    assertThat(getLandingNs(scenario))
-                            .isBetween(
-                                    evidence.getFirstTimeNs(Attempt.class, attempt -> attempt.step() == sibling),
-                                    evidence.getFirstTimeNs(
-                                            Attempt.class, attempt -> attempt.step() == scenario.step()));
-                });
+        assertThat(scenario.getTimeNs(FaultLanded.class))
+                .isBetween(
+                        scenario.listAttempts(sibling).getFirst().timeNs(),
+                        scenario.listAttempts(branch).getFirst().timeNs());
     }
 
     @Test
     void shouldDispatchCompletedWorkflowBeforeAndAfterItsResubmissionToRestartedServices() {
-        Scenario scenario = getScenario(Scenario.Kind.RESUBMISSION_AFTER_RESTART);
-        Scenario restart = getScenario(Scenario.Kind.SERVICE_RESTART);
-        long resubmissionNs = evidence.listEvents(
-                        WorkflowSubmitted.class, event -> event.workflow() == scenario.workflow())
-                .getLast()
-                .timeNs();
+        StagedScenario scenario = new StagedScenario("resubmission-after-restart");
+        long resubmissionNs =
+                scenario.listEvents(WorkflowSubmitted.class).getLast().timeNs();
 
-        assertThat(evidence.getFirstTimeNs(WorkflowCompleted.class, event -> event.workflow() == scenario.workflow()))
-                .isLessThan(getLandingNs(restart));
-        assertThat(evidence.listEvents(Dispatched.class, event -> event.step() == scenario.step()))
-                .anyMatch(dispatch -> dispatch.timeNs() > getHealingNs(restart) && dispatch.timeNs() < resubmissionNs)
+        assertThat(scenario.getTimeNs(WorkflowCompleted.class)).isLessThan(scenario.getTimeNs(FaultLanded.class));
+        assertThat(scenario.listEvents(Dispatched.class))
+                .anyMatch(dispatch ->
+                        dispatch.timeNs() > scenario.getTimeNs(FaultHealed.class) && dispatch.timeNs() < resubmissionNs)
                 .anyMatch(dispatch -> dispatch.timeNs() > resubmissionNs);
     }
 
@@ -213,30 +203,30 @@ class InterleavingTest {
         assertThat(inFlightCount).isZero();
     }
 
-    private static Stream<Scenario> streamFaultScenarios(Fault.Kind... kinds) {
-        return evidence.plan.getScenarios().stream()
-                .filter(scenario -> scenario.kind() == Scenario.Kind.FAULT
-                        && List.of(kinds).contains(scenario.fault().kind()));
-    }
+    private record StagedScenario(RunEvidence records) {
+        StagedScenario(String name) {
+            this(evidence.readScenario(name));
+        }
 
-    private static Scenario getScenario(Scenario.Kind kind) {
-        return evidence.plan.getScenarios().stream()
-                .filter(scenario -> scenario.kind() == kind)
-                .findFirst()
-                .orElseThrow();
-    }
+        <E extends Event> List<Recorded<E>> listEvents(Class<E> type) {
+            return records.listEvents(type, _ -> true);
+        }
 
-    private static long getLandingNs(Scenario scenario) {
-        return evidence.getFirstTimeNs(
-                FaultLanded.class, event -> event.fault() == scenario.fault().id());
-    }
+        long getTimeNs(Class<? extends Event> type) {
+            return records.getFirstTimeNs(type, _ -> true);
+        }
 
-    private static long getHealingNs(Scenario scenario) {
-        return evidence.getFirstTimeNs(
-                FaultHealed.class, event -> event.fault() == scenario.fault().id());
-    }
+        int getOwner() {
+            return listEvents(PointReached.class).getFirst().event().host();
+        }
 
-    private static long getOpeningNs(Scenario scenario) {
-        return evidence.getFirstTimeNs(GateOpened.class, event -> event.step() == scenario.step());
+        List<Recorded<Attempt>> listAttempts(int stepIndex) {
+            int firstStep = listEvents(WorkflowDeclared.class)
+                    .getFirst()
+                    .event()
+                    .workflow()
+                    .firstStep();
+            return records.listEvents(Attempt.class, attempt -> attempt.step() == firstStep + stepIndex);
+        }
     }
 }

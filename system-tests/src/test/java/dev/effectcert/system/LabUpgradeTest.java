@@ -11,7 +11,7 @@ import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.client.LabClient;
-import dev.effectcert.plan.migration.Version1Migration;
+import dev.effectcert.plan.legacy.Version1Migration;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.transport.PortReservation;

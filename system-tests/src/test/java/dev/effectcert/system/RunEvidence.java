@@ -9,10 +9,11 @@ import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
-import dev.effectcert.evidence.event.ScenarioResult;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.Scenario;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
+import dev.effectcert.verdict.experiment.ExperimentResult;
 import dev.effectcert.verdict.history.Recorded;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,18 +22,25 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** All records in a run's output directory, in memory. Those of a replay are the records of its cell. */
+/** All records of one deployment of a run, in memory. */
 final class RunEvidence {
     final Bundle bundle;
     final EvidenceSource source;
     final Plan plan;
     private final SortedMap<RecordId, EvidenceRecord> records = new TreeMap<>();
 
+    /** Reads the main deployment. */
     RunEvidence(Path outputDirectory) throws IOException {
-        bundle = Bundle.open(outputDirectory.resolve("evidence"));
-        source = bundle.getRun().replay() == null
-                ? bundle
-                : CellEvidence.readCells(bundle).getFirst();
+        this(Bundle.open(outputDirectory.resolve("evidence")));
+    }
+
+    private RunEvidence(Bundle bundle) {
+        this(bundle, bundle);
+    }
+
+    private RunEvidence(Bundle bundle, EvidenceSource source) {
+        this.bundle = bundle;
+        this.source = source;
         plan = source.getPlan();
         for (StreamId stream : bundle.getRun().listStreams()) {
             assertThat(source.readStream(stream, record -> records.put(record.id(), record)))
@@ -40,17 +48,38 @@ final class RunEvidence {
         }
     }
 
+    List<RunEvidence> readCells() {
+        return CellEvidence.readCells(bundle).stream()
+                .map(cell -> new RunEvidence(bundle, cell))
+                .toList();
+    }
+
+    ExperimentResult judgeScenario(String name) {
+        Scenario scenario = plan.getScenarios().stream()
+                .filter(planned -> planned.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+        return ExperimentJudge.judgeCells(bundle)
+                .experiments()
+                .get(scenario.experiment().computeId());
+    }
+
+    /** Returns only the records of the attempt in which the scenario {@code name} landed. */
+    RunEvidence readScenario(String name) {
+        ExperimentResult.CellAttempt landed = judgeScenario(name).attempts().stream()
+                .filter(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED)
+                .findFirst()
+                .orElseThrow();
+        RunEvidence evidence = new RunEvidence(bundle, landed.cell());
+        evidence.records.values().retainAll(landed.attempt().records());
+        return evidence;
+    }
+
     <E extends Event> List<Recorded<E>> listEvents(Class<E> type, Predicate<E> condition) {
         return records.values().stream()
                 .filter(record -> type.isInstance(record.event()))
                 .map(record -> new Recorded<>(record.id(), record.timeNs(), type.cast(record.event())))
                 .filter(record -> condition.test(record.event()))
-                .toList();
-    }
-
-    List<Scenario> listStagedScenarios() {
-        return listEvents(ScenarioEnded.class, end -> end.result() == ScenarioResult.STAGED).stream()
-                .map(record -> plan.getScenariosAndSpares().get(record.event().scenario()))
                 .toList();
     }
 

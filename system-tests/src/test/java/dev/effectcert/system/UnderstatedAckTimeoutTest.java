@@ -2,8 +2,6 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import java.nio.file.Files;
@@ -40,16 +38,10 @@ class UnderstatedAckTimeoutTest {
 
         CommandProcess.runCommand(directory, "run --engine build/engine.yaml --profile quick --seed 1 --output out", 1);
 
-        Scenario scenario = new RunEvidence(directory.resolve("out"))
-                .listStagedScenarios().stream()
-                        .filter(staged ->
-                                staged.fault() != null && staged.fault().kind() == Fault.Kind.WITHHELD_ACK)
-                        .findFirst()
-                        .orElseThrow();
-        assertThat(CommandProcess.readVerdict(directory.resolve("out")).requirements().stream()
-                        .flatMap(result -> result.findings().stream())
-                        .filter(finding -> finding.reason() == Reason.REPEATED_EFFECT))
-                .extracting(Finding::step)
-                .contains(scenario.step());
+        assertThat(new RunEvidence(directory.resolve("out"))
+                        .judgeScenario("withheld-ack/effect-stored")
+                        .findings())
+                .extracting(Finding::reason)
+                .contains(Reason.REPEATED_EFFECT);
     }
 }

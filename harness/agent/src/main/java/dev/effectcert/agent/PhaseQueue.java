@@ -44,7 +44,7 @@ final class PhaseQueue {
 
     /** Runs every phase up to {@code target} that has not been entered, in order. */
     synchronized void enterPhase(Phase target) {
-        for (Phase next : Phase.values()) {
+        for (Phase next : Phase.SEQUENCE) {
             Phase current = phase;
             if (next.compareTo(target) <= 0 && (current == null || next.compareTo(current) > 0)) {
                 queuePhase(next);

@@ -20,7 +20,6 @@ import dev.effectcert.experiment.workflow.ProgressMonitor;
 import dev.effectcert.experiment.workflow.WorkflowDriver;
 import dev.effectcert.experiment.workload.LoadRunner;
 import dev.effectcert.experiment.workload.RunComponents;
-import dev.effectcert.experiment.workload.ScenarioRunner;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.proxy.LinkProxy;
@@ -42,7 +41,7 @@ final class PhaseRunner {
     private final ProgressMonitor progress;
     private final WorkflowDriver workflows;
     private final Races races;
-    private final ScenarioRunner scenarios;
+
     private final LoadRunner load;
     private volatile Optional<String> proxyBypass = Optional.empty();
     private final Experiments experiments;
@@ -75,7 +74,7 @@ final class PhaseRunner {
                 new Breakpoints(recorder),
                 new FaultInjector(context, deployment, faultLog),
                 faultLog);
-        scenarios = new ScenarioRunner(components);
+
         load = new LoadRunner(components);
         hooks.bindComponents(components);
     }
@@ -98,13 +97,8 @@ final class PhaseRunner {
                     experiments.startExperiments();
                     return runIdleRaces();
                 });
-            case SCENARIOS -> runUnlessAbandoned(phase, scenarios::runPairScenarios);
-            case SERVICE_RESTARTS ->
-                runUnlessAbandoned(phase, () -> {
-                    scenarios.runJointCrashes();
-                    scenarios.startUnusedSpares();
-                    return Optional.empty();
-                });
+            case SCENARIOS -> experiments.awaitScenarios();
+            case SERVICE_RESTARTS -> throw new IllegalArgumentException("phase " + phase + " is not in Phase.SEQUENCE");
             case LOAD -> {
                 experiments.yieldToLoad();
                 runUnlessAbandoned(phase, load::runLoad);
@@ -143,7 +137,7 @@ final class PhaseRunner {
                 races.getProvenCount(),
                 faultLog.getLandedCount(),
                 progress.getCompletedCount(),
-                context.share().run().hasCells() ? countExperiments() : null);
+                countExperiments());
     }
 
     private Progress.ExperimentCounts countExperiments() {

@@ -103,8 +103,8 @@ final class RunSession implements AutoCloseable {
                 .mapToInt(HostGroup::hostCount)
                 .sum();
         // The default limits for one host suffice for the idle hosts and the services of a cell.
-        int cellCount = run.hasCells() ? maxCellCount : 0;
-        sandbox = directory.openSandbox(isolation, share.buildDirectory(), run.manifest(), hostCount + cellCount);
+
+        sandbox = directory.openSandbox(isolation, share.buildDirectory(), run.manifest(), hostCount + maxCellCount);
         gateway = HttpGateway.start(
                 new GatewayConfig(
                         run,

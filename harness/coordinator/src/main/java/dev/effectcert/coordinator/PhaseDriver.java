@@ -60,7 +60,7 @@ final class PhaseDriver {
     }
 
     private List<StreamSeal> runPhases() throws InterruptedException {
-        for (Phase phase : Phase.values()) {
+        for (Phase phase : Phase.SEQUENCE) {
             if (phase != Phase.QUIET) {
                 runPhase(phase);
             }

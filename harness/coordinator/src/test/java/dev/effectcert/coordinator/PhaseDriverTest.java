@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +53,7 @@ class PhaseDriverTest {
     void shouldRunEveryPhaseInOrderAndSeal() throws Exception {
         assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal(), second.getSeal());
 
-        assertThat(second.enteredPhases).containsExactly(Phase.values());
+        assertThat(second.enteredPhases).isEqualTo(Phase.SEQUENCE);
         assertThat(second.isDrainDeadlinePassed).isFalse();
         assertThat(second.lastMarker)
                 .returns(7L, RunEvent.ClockMarker::epoch)
@@ -78,7 +77,7 @@ class PhaseDriverTest {
 
     @Test
     void shouldResumeWhenPredecessorAdvancedOnlyOneAgent() throws Exception {
-        List<Phase> phasesThroughLoad = Stream.of(Phase.values())
+        List<Phase> phasesThroughLoad = Phase.SEQUENCE.stream()
                 .filter(phase -> phase.compareTo(Phase.LOAD) <= 0)
                 .toList();
         phasesThroughLoad.forEach(first::enterPhase);
@@ -86,7 +85,7 @@ class PhaseDriverTest {
         first.enterPhase(Phase.HEALING);
 
         assertThat(createDriver().driveToSeal()).hasSize(2);
-        assertThat(second.enteredPhases).containsExactly(Phase.values());
+        assertThat(second.enteredPhases).isEqualTo(Phase.SEQUENCE);
     }
 
     @Test
@@ -101,7 +100,7 @@ class PhaseDriverTest {
     @ValueSource(booleans = {false, true})
     void shouldContinueDrainDeadlineOfPredecessor(boolean wasQuietInTime) throws Exception {
         for (FakeAgent agent : List.of(first, second)) {
-            Stream.of(Phase.values()).forEach(agent::enterPhase);
+            Phase.SEQUENCE.forEach(agent::enterPhase);
             agent.phaseElapsed = plan.getDrainDeadline().plusMillis(1);
         }
         second.isQuiet = wasQuietInTime;

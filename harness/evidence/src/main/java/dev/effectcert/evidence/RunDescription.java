@@ -102,10 +102,6 @@ public record RunDescription(
         return Json.MAPPER.convertValue(tree, RunDescription.class);
     }
 
-    public boolean hasCells() {
-        return replay != null || profile.findExperiments().isPresent();
-    }
-
     /** Returns the agent that runs host group {@code group}. Agent 0 also runs the engine's services. */
     public int getAgentOfGroup(int group) {
         return selectAgent(group, countHostAgents());

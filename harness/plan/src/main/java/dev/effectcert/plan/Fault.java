@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the index in {@link Plan#getFaults}
  * @param hosts the targets, for the roles that name them
- * @param holdMs how long a load fault lasts before it is healed; 0 for a staged fault, which its scenario heals
+ * @param holdMs how long a load fault lasts before it is healed; 0 for a fault of an experiment
  */
 public record Fault(
         int id,
@@ -34,7 +34,7 @@ public record Fault(
         LOST_REPLY,
         /** The ack of the anchoring attempt is withheld until past {@code ackTimeout}; then its connection closes. */
         WITHHELD_ACK,
-        /** Every connection of the host to a service is reset. Planned only for {@code ownership: connection}. */
+        /** Every connection of the host to a service is reset. Only stored runs have this kind. */
         RESET;
 
         public boolean endsProcess() {

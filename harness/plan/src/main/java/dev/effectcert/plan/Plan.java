@@ -1,5 +1,8 @@
 package dev.effectcert.plan;
 
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
@@ -11,10 +14,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** The workflows, races and faults of a run, either drawn from its seed or decoded from its stored schedule. */
 public final class Plan {
@@ -23,7 +26,7 @@ public final class Plan {
     private final PlanSettings settings;
     private final Schedule schedule;
     private final Function<Plan, String> digester;
-    private final List<Scenario> scenariosAndSpares;
+
     private final Payloads payloads;
     private final int[] firstSteps;
     private final int stepCount;
@@ -41,17 +44,18 @@ public final class Plan {
         this.settings = settings;
         this.schedule = schedule;
         this.digester = digester;
-        scenariosAndSpares = Stream.concat(
-                        getScenarios().stream(), getSpareRounds().stream().flatMap(List::stream))
-                .toList();
+
         payloads = new Payloads(settings.payloads());
         firstSteps =
                 getWorkflows().stream().mapToInt(PlannedWorkflow::firstStep).toArray();
         stepCount = getWorkflows().stream().mapToInt(PlannedWorkflow::stepCount).sum();
-        controlStepCount = getWorkflows().stream()
-                .takeWhile(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL)
-                .mapToInt(PlannedWorkflow::stepCount)
-                .sum();
+        // The leading controls have equal payloads, except in a cell, which has no races and no plan in advance.
+        controlStepCount = getRaces().isEmpty()
+                ? 0
+                : getWorkflows().stream()
+                        .takeWhile(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL)
+                        .mapToInt(PlannedWorkflow::stepCount)
+                        .sum();
         gatedSteps = new HashSet<>(settings.gatedSteps());
     }
 
@@ -63,7 +67,11 @@ public final class Plan {
     public static Plan create(long seed, Profile profile, Manifest manifest) {
         Admission.checkManifest(profile, manifest);
         Schedule schedule = new ScheduleBuilder(seed, profile, manifest).buildSchedule();
-        return fromSchedule(seed, profile, manifest, schedule, plan -> Sha256.digestBytes(plan.encodeSchedule()));
+        SortedSet<Integer> gatedSteps = schedule.collectAnchoredSteps();
+        // A gate entry shows each racer that runs the body, even if their effects have equal ids.
+        schedule.races().forEach(race -> gatedSteps.add(race.step()));
+        return fromSchedule(
+                seed, profile, manifest, schedule, gatedSteps, plan -> Sha256.digestBytes(plan.encodeSchedule()));
     }
 
     /** Creates a plan without a main deployment, whose quiet window only covers the engine's last permitted resend. */
@@ -81,19 +89,11 @@ public final class Plan {
                         thresholds,
                         Payloads.Settings.derive(seed, profile.load()),
                         Collections.emptySortedSet()),
-                new Schedule(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of()),
+                new Schedule(List.of(), List.of(), List.of()),
                 plan -> Sha256.digestBytes(plan.encodeSchedule()));
     }
 
-    /** Creates the plan of another planner's {@code schedule}. {@code digester} computes its schedule digest. */
-    public static Plan fromSchedule(
-            long seed, Profile profile, Manifest manifest, Schedule schedule, Function<Plan, String> digester) {
-        SortedSet<Integer> gatedSteps = schedule.collectAnchoredSteps();
-        // A gate entry shows each racer that runs the body, even if their effects have equal ids.
-        schedule.races().forEach(race -> gatedSteps.add(race.step()));
-        return fromSchedule(seed, profile, manifest, schedule, gatedSteps, digester);
-    }
-
+    /** Creates the plan of {@code schedule}. {@code digester} computes its schedule digest. */
     public static Plan fromSchedule(
             long seed,
             Profile profile,
@@ -127,7 +127,8 @@ public final class Plan {
                 profile,
                 manifest,
                 new PlanSettings(settings.certifying(), settings.thresholds(), settings.payloads(), gatedSteps),
-                new Schedule(List.of(hosts), List.of(), List.of(), List.of(), List.of(), faults, workflows),
+                new Schedule(
+                        List.of(hosts), List.of(), List.of(), getScenarios(), faults, workflows, PairSchedule.EMPTY),
                 _ -> computeScheduleDigest());
     }
 
@@ -179,15 +180,17 @@ public final class Plan {
         return schedule.scenarios();
     }
 
-    public List<List<Scenario>> getSpareRounds() {
-        return schedule.spareRounds();
+    /** Returns whether the cells run scenarios and no other experiment. */
+    public boolean hasOnlyScenarios() {
+        return !getScenarios().isEmpty() && profile.findExperiments().isEmpty();
     }
 
-    public List<Scenario> getScenariosAndSpares() {
-        return scenariosAndSpares;
+    public Optional<Scenario> findScenario(Experiment experiment) {
+        return getScenarios().stream()
+                .filter(scenario -> scenario.experiment().equals(experiment))
+                .findFirst();
     }
 
-    /** Returns the faults of the scenarios, of their spares and of the load. */
     public List<Fault> getFaults() {
         return schedule.faults();
     }
@@ -239,20 +242,7 @@ public final class Plan {
 
     /** Returns a time that outlasts both the engine's lease and its wait for an ack. */
     public Duration getOverrunTime() {
-        return computeOverrunTime(manifest.timings());
-    }
-
-    static Duration computeOverrunTime(Timings timings) {
-        return Collections.max(listTimeouts(timings)).multipliedBy(3).dividedBy(2);
-    }
-
-    /**
-     * Returns how long after a restart its recovery may still take a step. For an engine without takeover that is the
-     * only recovery, so {@code recoveryDeadline} bounds it.
-     */
-    public Duration getStartupRecoveryTime() {
-        Timings timings = manifest.timings();
-        return timings.takeoverTimeout() == null ? timings.recoveryDeadline() : getOverrunTime();
+        return Collections.max(listTimeouts(manifest.timings())).multipliedBy(3).dividedBy(2);
     }
 
     /**
@@ -260,7 +250,12 @@ public final class Plan {
      * recoveryDeadline} is sure to outlast it.
      */
     public Duration getLiveOwnerHold() {
-        return ScenarioHold.createForLiveOwner(manifest.timings()).duration();
+        Duration deadline = manifest.timings().recoveryDeadline();
+        Duration stepTimeout = manifest.timings().stepTimeout();
+        Duration stepOverrun = stepTimeout == null || stepTimeout.compareTo(deadline) > 0
+                ? Duration.ZERO
+                : stepTimeout.multipliedBy(3).dividedBy(2);
+        return Collections.max(List.of(deadline, getOverrunTime(), stepOverrun));
     }
 
     /** Longer ack delays and stalls are recorded. Shorter ones are well within the engine's timeouts. */
@@ -278,7 +273,8 @@ public final class Plan {
         return getStallThreshold().dividedBy(2);
     }
 
-    static List<Duration> listTimeouts(Timings timings) {
+    /** Lists the timeouts that a hold can make expire. */
+    public static List<Duration> listTimeouts(Timings timings) {
         return List.of(
                 timings.ackTimeout(), Objects.requireNonNullElse(timings.takeoverTimeout(), timings.ackTimeout()));
     }

@@ -81,7 +81,7 @@ public record Profile(
     /**
      * The fault mix.
      *
-     * @param stagedRounds how many times each scenario of the scenarios phase runs
+     * @param stagedRounds how many times each scenario runs
      * @param minimumHits the minimum each of crashes, pauses and partitions that hit a step in flight
      */
     public record Faults(int stagedRounds, int loadCrashes, int loadPauses, int loadPartitions, int minimumHits) {}

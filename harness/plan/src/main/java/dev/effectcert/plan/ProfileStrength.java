@@ -32,7 +32,7 @@ final class ProfileStrength {
             new Ratio(profile -> profile.faults().loadCrashes(), Profile::hosts),
             new Ratio(profile -> profile.faults().loadPauses(), Profile::hosts),
             new Ratio(profile -> profile.faults().loadPartitions(), Profile::hosts),
-            // Races and scenarios take their workflows from the load.
+            // Races take their workflows from the load, and the scenarios must not outweigh it.
             new Ratio(Profile::workflows, ProfileStrength::countRaces),
             new Ratio(Profile::workflows, profile -> profile.faults().stagedRounds()),
             // Each fault can explain a repeat.

@@ -1,5 +1,8 @@
 package dev.effectcert.plan;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.legacy.PairSchedule;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -7,22 +10,27 @@ import java.util.TreeSet;
 /**
  * The draws of the planner.
  *
- * @param spareRounds each has at most one scenario of a name, which runs only if none of that name has been staged
+ * @param scenarios these run on cells; all else concerns the main deployment
+ * @param pairs empty, except in a run of bundle format 1 or 2
  */
 public record Schedule(
         List<HostGroup> groups,
         List<Race> races,
         List<Race> controlRaces,
         List<Scenario> scenarios,
-        List<List<Scenario>> spareRounds,
         List<Fault> faults,
-        List<PlannedWorkflow> workflows) {
+        List<PlannedWorkflow> workflows,
+        @JsonIgnore PairSchedule pairs) {
 
-    /** Returns a new set of the steps that a scenario or a fault needs to hold at the gate. */
+    /** Creates a schedule without races or scenarios. */
+    public Schedule(List<HostGroup> groups, List<Fault> faults, List<PlannedWorkflow> workflows) {
+        this(groups, List.of(), List.of(), List.of(), faults, workflows, PairSchedule.EMPTY);
+    }
+
+    /** Returns a new set of the steps that are held at their gates. */
     public SortedSet<Integer> collectAnchoredSteps() {
         SortedSet<Integer> steps = new TreeSet<>();
-        scenarios.forEach(scenario -> steps.add(scenario.step()));
-        spareRounds.forEach(round -> round.forEach(scenario -> steps.add(scenario.step())));
+        pairs.listScenariosAndSpares().forEach(scenario -> steps.add(scenario.step()));
         faults.stream()
                 .filter(fault -> fault.anchor() == Fault.Anchor.AFTER_CLAIM)
                 .forEach(fault -> steps.add(fault.step()));

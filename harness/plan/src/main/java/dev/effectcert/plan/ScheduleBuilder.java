@@ -1,7 +1,9 @@
 package dev.effectcert.plan;
 
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
-import dev.effectcert.plan.ScenarioCatalog.FaultTemplate;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.experiment.ScenarioCatalog;
+import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws a schedule from a seed. The migration of bundle format 1 depends on the order of the draws. */
 public final class ScheduleBuilder {
@@ -24,6 +27,27 @@ public final class ScheduleBuilder {
     private static final int MAX_HELD_REPLY = 2;
     private static final int MIN_GROUP_HOSTS = 4;
     private static final int SHORT_FAULTS_PER_TIMEOUT = 8;
+    private static final List<Fault.Anchor> LOAD_ANCHORS = List.of(
+            Fault.Anchor.AFTER_CLAIM,
+            Fault.Anchor.EFFECT_STORED,
+            Fault.Anchor.AFTER_ACK,
+            Fault.Anchor.WORKFLOW_STARTED);
+    private static final List<Partition.Target> LOAD_PARTITION_TARGETS =
+            List.of(Partition.Target.SERVICES, Partition.Target.WITNESS, Partition.Target.ALL);
+
+    /** Adds the workflows and faults that bundle format 1 had between the races and the load. */
+    @FunctionalInterface
+    public interface PairPlanner {
+        PairSchedule planPairs(List<HostGroup> groups, ScheduleDraft draft, Random random);
+    }
+
+    private record FaultTemplate(
+            Fault.Kind kind, Fault.Anchor anchor, @Nullable Partition partition) {
+        Fault createFault(int id, HostGroup group, int step, List<Integer> hosts, long holdMs) {
+            Fault.Role role = hosts.isEmpty() ? Fault.Role.EXECUTOR : Fault.Role.HOST_SET;
+            return new Fault(id, kind, anchor, role, group.index(), step, hosts, partition, holdMs);
+        }
+    }
 
     private final Profile profile;
     private final Manifest manifest;
@@ -45,11 +69,8 @@ public final class ScheduleBuilder {
 
     Schedule buildSchedule() {
         return buildSchedule(
-                (_, _, _) -> {
-                    ScenarioScheduler scheduler = new ScenarioScheduler(manifest, groups, draft, random);
-                    return new ScenarioPlanner.Result(
-                            scheduler.addScenarios(profile.faults().stagedRounds()), scheduler.addSpareRounds());
-                },
+                ScenarioCatalog.listScenarios(manifest, profile.faults().stagedRounds()),
+                (_, _, _) -> PairSchedule.EMPTY,
                 listLoadFaultDurations(manifest.timings()));
     }
 
@@ -63,20 +84,21 @@ public final class ScheduleBuilder {
                 longDuration);
     }
 
-    public Schedule buildSchedule(ScenarioPlanner scenarioPlanner, List<Duration> loadFaultDurations) {
+    public Schedule buildSchedule(
+            List<Scenario> scenarios, PairPlanner pairPlanner, List<Duration> loadFaultDurations) {
         addGroups();
         addIdleRaces();
-        ScenarioPlanner.Result planned = scenarioPlanner.planScenarios(groups, draft, random);
+        PairSchedule pairs = pairPlanner.planPairs(groups, draft, random);
         List<PlannedWorkflow> load = addLoad();
         addLoadFaults(load, loadFaultDurations);
         return new Schedule(
                 List.copyOf(groups),
                 List.copyOf(races),
                 createControlRaces(),
-                planned.scenarios(),
-                planned.spareRounds(),
+                scenarios,
                 draft.getFaults(),
-                draft.getWorkflows());
+                draft.getWorkflows(),
+                pairs);
     }
 
     private void addGroups() {
@@ -206,18 +228,29 @@ public final class ScheduleBuilder {
             long holdMs = durations.get(random.nextInt(durations.size())).toMillis();
             if (template.anchor() == Fault.Anchor.WORKFLOW_STARTED) {
                 List<Integer> hosts = group.drawHosts(random, Math.ceilDiv(group.hostCount(), 4));
-                draft.addFault(template, Fault.Role.HOST_SET, group, workflow.firstStep(), hosts, holdMs);
+                draft.addFault(id -> template.createFault(id, group, workflow.firstStep(), hosts, holdMs));
             } else {
                 int step = workflow.firstStep() + random.nextInt(workflow.stepCount());
-                draft.addFault(template, Fault.Role.EXECUTOR, group, step, List.of(), holdMs);
+                draft.addFault(id -> template.createFault(id, group, step, List.of(), holdMs));
             }
         }
     }
 
+    /** Cycles through the anchors, so that four faults of a kind cover them all. */
     private List<FaultTemplate> drawLoadFaults(Fault.Kind kind, int count) {
         return IntStream.range(0, count)
-                .mapToObj(ordinal -> ScenarioCatalog.drawLoadFault(random, kind, ordinal))
+                .mapToObj(ordinal -> new FaultTemplate(
+                        kind,
+                        LOAD_ANCHORS.get(ordinal % LOAD_ANCHORS.size()),
+                        kind == Fault.Kind.PARTITION ? drawPartition() : null))
                 .toList();
+    }
+
+    private Partition drawPartition() {
+        Partition.Direction[] directions = Partition.Direction.values();
+        return new Partition(
+                LOAD_PARTITION_TARGETS.get(random.nextInt(LOAD_PARTITION_TARGETS.size())),
+                directions[random.nextInt(directions.length)]);
     }
 
     /** Samples by strata, so that the number of races at each width does not depend on the seed. */

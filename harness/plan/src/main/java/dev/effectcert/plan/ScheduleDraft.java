@@ -1,7 +1,6 @@
 package dev.effectcert.plan;
 
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
-import dev.effectcert.plan.ScenarioCatalog.FaultTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -22,20 +21,6 @@ public final class ScheduleDraft {
 
     int getStepCount() {
         return stepCount;
-    }
-
-    Fault addFault(
-            FaultTemplate template, Fault.Role role, HostGroup group, int step, List<Integer> hosts, long holdMs) {
-        return addFault(id -> new Fault(
-                id,
-                template.kind(),
-                template.anchor(),
-                role,
-                group.index(),
-                step,
-                hosts,
-                template.partition(),
-                holdMs));
     }
 
     /** Passes the next fault id to {@code factory}. */

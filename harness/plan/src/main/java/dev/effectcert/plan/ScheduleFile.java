@@ -3,23 +3,32 @@ package dev.effectcert.plan;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.MutableConfigOverride;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.legacy.PairScenario;
+import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import java.io.IOException;
 import java.util.List;
 
-/** The content of a bundle's {@code schedule.json}. Stored files must stay readable, so a new field needs a default. */
+/** The content of a bundle's {@code schedule.json}. Stored files must stay readable, so a new field needs a default.
+ *
+ * @param scenarios empty since format 3, like {@code spareRounds}
+ * @param cellScenarios decoded like the experiments in the records, which have optional fields
+ */
 record ScheduleFile(
         PlanSettings settings,
         List<HostGroup> groups,
         List<Race> races,
         List<Race> controlRaces,
-        List<Scenario> scenarios,
-        List<List<Scenario>> spareRounds,
+        List<PairScenario> scenarios,
+        List<List<PairScenario>> spareRounds,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<JsonNode> cellScenarios,
         List<Fault> faults,
         WorkflowColumns workflows) {
 
@@ -54,13 +63,25 @@ record ScheduleFile(
                 schedule.groups(),
                 schedule.races(),
                 schedule.controlRaces(),
-                schedule.scenarios(),
-                schedule.spareRounds(),
+                schedule.pairs().scenarios(),
+                schedule.pairs().spareRounds(),
+                schedule.scenarios().stream()
+                        .<JsonNode>map(Json.MAPPER::valueToTree)
+                        .toList(),
                 schedule.faults(),
                 WorkflowColumns.fromWorkflows(schedule.workflows()));
     }
 
     Schedule toSchedule() {
-        return new Schedule(groups, races, controlRaces, scenarios, spareRounds, faults, workflows.toWorkflows());
+        return new Schedule(
+                groups,
+                races,
+                controlRaces,
+                cellScenarios.stream()
+                        .map(tree -> Json.MAPPER.convertValue(tree, Scenario.class))
+                        .toList(),
+                faults,
+                workflows.toWorkflows(),
+                new PairSchedule(scenarios, spareRounds));
     }
 }

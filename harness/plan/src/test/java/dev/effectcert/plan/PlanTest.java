@@ -3,6 +3,7 @@ package dev.effectcert.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Capability;
@@ -15,10 +16,11 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanTest {
     static Manifest createManifest(Duration redeliveryHorizon) {
@@ -69,18 +71,12 @@ class PlanTest {
     }
 
     @Property(tries = 3, seed = "2")
-    void shouldKeepEachRaceAndScenarioWithinItsGroup(@ForAll long seed) {
+    void shouldKeepEachRaceWithinItsGroup(@ForAll long seed) {
         Plan plan = createPlan(seed, "certification");
 
         assertThat(plan.getRaces()).allSatisfy(race -> {
             assertThat(race.hosts()).allMatch(plan.getGroups().get(race.group())::containsHost);
             assertThat(plan.getWorkflowOfStep(race.step()).awaitsDispatch()).isTrue();
-        });
-        assertThat(plan.getScenariosAndSpares()).allSatisfy(scenario -> {
-            assertThat(List.of(scenario.owner(), scenario.rival()))
-                    .doesNotHaveDuplicates()
-                    .allMatch(plan.getGroups().get(scenario.group())::containsHost);
-            assertThat(plan.isGated(scenario.step())).isTrue();
         });
     }
 
@@ -96,62 +92,38 @@ class PlanTest {
     }
 
     @Test
-    void shouldCoverEveryScenarioInTheQuickProfile() {
+    void shouldCoverEveryRaceAndLoadFaultInTheQuickProfile() {
         Plan plan = createPlan(1, "quick");
 
         assertThat(plan.isCertifying()).isFalse();
-        assertThat(plan.getScenarios()).extracting(Scenario::kind).contains(Scenario.Kind.values());
+
         assertThat(plan.getRaces()).extracting(Race::order).contains(Race.Order.values());
         assertThat(plan.getFaults())
                 .extracting(Fault::kind)
-                .containsAll(EnumSet.complementOf(EnumSet.of(Fault.Kind.RESET)));
-        assertThat(plan.getFaults()).extracting(Fault::anchor).contains(Fault.Anchor.values());
+                .containsOnly(Fault.Kind.CRASH, Fault.Kind.PAUSE, Fault.Kind.PARTITION);
+        assertThat(plan.getFaults())
+                .extracting(Fault::anchor)
+                .containsAll(EnumSet.complementOf(EnumSet.of(Fault.Anchor.CLAIM_ENTRY)));
     }
 
     @Test
-    void shouldPlanEachSpareInTheGroupOfTheFirstScenarioWithItsName() {
-        Plan plan = createPlan(1, "certification");
-        Map<String, Integer> firstGroups = plan.getScenarios().stream()
-                .collect(Collectors.toMap(Scenario::name, Scenario::group, (first, _) -> first));
-
-        assertThat(createPlan(1, "quick").getScenarios())
-                .extracting(Scenario::name)
-                .doesNotHaveDuplicates();
-        assertThat(plan.getSpareRounds()).hasSize(46).allSatisfy(round -> {
-            assertThat(round).allMatch(spare -> spare.group() == firstGroups.get(spare.name()));
-            assertThat(round)
-                    .extracting(Scenario::name)
-                    .doesNotHaveDuplicates()
-                    .contains(
-                            "stale-owner",
-                            "parallel-branches",
-                            "successor-crash",
-                            "branch-crash/1",
-                            "branch-crash/2",
-                            "service-restart");
-        });
-        assertThat(plan.getSpareRounds().subList(0, 2)).allMatch(round -> round.size() == firstGroups.size());
+    void shouldEndEachLoadFaultFarBelowOrAfterBothTimeouts() {
+        assertThat(createPlan(1, "certification").getFaults())
+                .extracting(Fault::holdMs)
+                .containsOnly(125L, 4000L);
     }
 
-    @Property(tries = 20, seed = "3")
-    void shouldCrashBothBranchesAndNoHostThatAnotherJointScenarioNeeds(@ForAll long seed) {
-        Plan plan = createPlan(seed, "quick");
-        List<Scenario> scenarios = plan.getScenarios().stream()
-                .filter(scenario -> scenario.kind().sharesServiceCrash())
-                .toList();
+    @ParameterizedTest
+    @CsvSource({"PT2S, , PT10S", "PT8S, , PT12S", "PT2S, PT4S, PT10S", "PT2S, PT10S, PT15S", "PT2S, PT1H, PT10S"})
+    void shouldHoldALiveOwnerPastItsLeaseAndAStepTimeoutWithinTheRecoveryDeadline(
+            Duration takeoverTimeout, Duration stepTimeout, Duration expected) {
+        Duration second = Duration.ofSeconds(1);
+        ObjectNode manifest = Json.MAPPER.valueToTree(createManifest(second));
+        manifest.putPOJO("timings", new Timings(takeoverTimeout, Duration.ofSeconds(10), second, second, stepTimeout));
 
-        assertThat(scenarios)
-                .filteredOn(scenario -> scenario.kind() == Scenario.Kind.BRANCH_CRASH)
-                .extracting(scenario -> scenario.step()
-                        - plan.getWorkflowOfStep(scenario.step()).firstStep())
-                .containsExactly(1, 2);
-        assertThat(scenarios)
-                .filteredOn(
-                        scenario -> scenario.fault() != null && scenario.fault().role() == Fault.Role.EXECUTOR)
-                .hasSize(3)
-                .allSatisfy(crash -> assertThat(scenarios)
-                        .filteredOn(other -> other.owner() == crash.owner() || other.rival() == crash.owner())
-                        .containsExactly(crash));
+        assertThat(Plan.create(1, Profiles.load("quick"), Json.decode(Json.encode(manifest), Manifest.class))
+                        .getLiveOwnerHold())
+                .isEqualTo(expected);
     }
 
     @Test

@@ -3,33 +3,71 @@ package dev.effectcert.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.experiment.ScenarioCatalog;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ScenarioCatalogTest {
+    private static final Manifest MANIFEST = PlanTest.createManifest(Duration.ofSeconds(3));
 
     @Test
     void shouldDisplaceAnOwnerByAResetOnlyUnderConnectionOwnership() {
-        Plan leasePlan = PlanTest.createPlan(1, "quick");
-        ObjectNode manifest = Json.MAPPER.valueToTree(leasePlan.getManifest());
-        Plan plan = Plan.create(
-                1,
-                leasePlan.getProfile(),
-                Json.MAPPER.convertValue(manifest.put("ownership", "connection"), Manifest.class));
-
-        assertThat(leasePlan.getFaults()).extracting(Fault::kind).doesNotContain(Fault.Kind.RESET);
-        assertThat(plan.getScenarios())
-                .filteredOn(
-                        scenario -> scenario.fault() != null && scenario.fault().kind() == Fault.Kind.RESET)
-                .extracting(Scenario::name)
-                .containsExactly("reset/after-claim", "reset/effect-stored", "stale-owner");
+        assertThat(listNames(MANIFEST, ActionKind.RESET_CONNECTIONS)).isEmpty();
+        assertThat(listNames(editManifest(tree -> tree.put("ownership", "connection")), ActionKind.RESET_CONNECTIONS))
+                .containsExactlyInAnyOrder(
+                        "reset/after-claim", "reset/effect-stored", "stale-owner", "restart-after-takeover");
     }
 
     @Test
-    void shouldEndEachLoadFaultFarBelowOrAfterBothTimeouts() {
-        assertThat(PlanTest.createPlan(1, "certification").getFaults())
-                .extracting(Fault::holdMs)
-                .containsOnly(0L, 125L, 4000L);
+    void shouldLeaveOutFaultsOnServicesThatAnEngineLacks() {
+        Manifest manifest = editManifest(tree -> tree.putArray("services"));
+
+        assertThat(listNames(manifest, ActionKind.CRASH_SERVICES)).isEmpty();
+        assertThat(listNames(manifest, ActionKind.LOSE_REPLIES)).isEmpty();
+        assertThat(listNames(manifest, ActionKind.CRASH_HOST))
+                .contains("successor-crash", "branch-crash/1", "branch-crash/2");
+    }
+
+    @Test
+    void shouldGiveEachRoundItsOwnExperiments() {
+        List<Scenario> scenarios = ScenarioCatalog.listScenarios(MANIFEST, 3);
+
+        assertThat(ScenarioCatalog.listScenarios(MANIFEST, 1))
+                .map(Scenario::name)
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
+        assertThat(scenarios).map(scenario -> scenario.experiment().computeId()).doesNotHaveDuplicates();
+        assertThat(scenarios)
+                .filteredOn(scenario -> scenario.name().equals("pause/after-claim"))
+                .hasSize(3);
+    }
+
+    @Test
+    void shouldStoreTheScenariosInTheSchedule() {
+        Plan plan = PlanTest.createPlan(1, "quick");
+
+        assertThat(Plan.decodeSchedule(plan.encodeSchedule(), plan.getProfile(), MANIFEST)
+                        .getScenarios())
+                .isEqualTo(ScenarioCatalog.listScenarios(MANIFEST, 1));
+    }
+
+    private static Manifest editManifest(Consumer<ObjectNode> edit) {
+        ObjectNode tree = Json.MAPPER.valueToTree(MANIFEST);
+        edit.accept(tree);
+        return Json.MAPPER.convertValue(tree, Manifest.class);
+    }
+
+    private static List<String> listNames(Manifest manifest, ActionKind action) {
+        return ScenarioCatalog.listScenarios(manifest, 1).stream()
+                .filter(scenario ->
+                        scenario.experiment().injections().stream().anyMatch(injection -> injection.action() == action))
+                .map(Scenario::name)
+                .toList();
     }
 }

@@ -25,8 +25,8 @@ final class Exclusions {
         }
         Manifest manifest = run.manifest();
         List<String> exclusions = new ArrayList<>();
-        if (verdict.counts().experiments() == 0) {
-            exclusions.add("Faults at each of the engine's own messages: no experiment landed in this run.");
+        if (run.profile().findExperiments().isEmpty() || verdict.counts().experiments() == 0) {
+            exclusions.add("Faults at each of the engine's own messages: no such experiment landed in this run.");
         }
         run.profile()
                 .findExperiments()

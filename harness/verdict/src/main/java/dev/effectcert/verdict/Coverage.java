@@ -1,5 +1,6 @@
 package dev.effectcert.verdict;
 
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.experiment.ActionKind;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param loadEffectsPerSecond the load's delivered steps, divided by the time from its start to its last completion
  * @param abandonedStepCount the steps without an effect that the engine reported as abandoned
  * @param quietWindowObserved whether the run ended with a full quiet window
- * @param experiments null if the profile has none
+ * @param experiments null if the run had no cells
  */
 public record Coverage(
         SortedMap<Integer, Integer> provenRacesByWidth,
@@ -72,22 +73,20 @@ public record Coverage(
     /**
      * The scenarios of one name.
      *
-     * @param attempted those that ran, spares included
+     * @param attempted their attempts, retries included
      * @param staged those that forced their interleaving
      * @param inapplicable those whose fault had nothing to act on
      */
     public record ScenarioCounts(String name, int attempted, int staged, int inapplicable) {
-        /** One fault may meet no traffic by chance. */
-        private static final int MIN_INAPPLICABLE_RUNS = 2;
 
         /** Returns whether the scenario was never staged, and a pass does not need it to be. */
         public boolean isWaived() {
-            return staged == 0 && inapplicable >= MIN_INAPPLICABLE_RUNS;
+            return staged == 0 && inapplicable >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT;
         }
     }
 
     /**
-     * The planned faults of one kind, without those of unused spares.
+     * The faults of one kind, in the scenarios and the load.
      *
      * @param hits those that provably hit a step in flight, whose workflow then completed
      */

@@ -205,7 +205,7 @@ public enum Reason {
             "Run steps concurrently once their dependencies are complete, or remove the parallel-branches capability."),
     SCENARIO_NOT_STAGED(
             UNOBSERVABLE,
-            "Neither a scenario nor its spares forced the interleaving that it tests.",
+            "No attempt at a scenario forced the interleaving that it tests.",
             "Make a gated step's body call /v1/gate-entries within windows.barrierTimeout of its dispatch, and recover an interrupted step within recoveryDeadline."),
     EXPERIMENT_NOT_LANDED(
             UNOBSERVABLE,

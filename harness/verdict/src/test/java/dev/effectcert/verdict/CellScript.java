@@ -3,8 +3,11 @@ package dev.effectcert.verdict;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.CellEvent.CellStarted;
+import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
@@ -14,10 +17,15 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
+import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Profiles;
@@ -152,6 +160,31 @@ final class CellScript {
 
     CellScript endExperiment() {
         return completeWorkflow().addEvents(new ExperimentEnded());
+    }
+
+    /** Holds {@link History#A} at its gate, and crashes it there as the first fault of the cell and of the experiment. */
+    CellScript crashOwner() {
+        Fault crash = new Fault(
+                0,
+                Fault.Kind.CRASH,
+                Fault.Anchor.AFTER_CLAIM,
+                Fault.Role.EXECUTOR,
+                agent,
+                getStep(),
+                List.of(0),
+                null,
+                0);
+        return addEvents(new GateEntered(getStep(), History.A, "held"))
+                .applyAction(
+                        0, new FaultDeclared(crash), new FaultStarted(0, List.of(History.A)), new FaultLanded(0, true));
+    }
+
+    CellScript restartOwner() {
+        return addEvents(
+                new GateOpened(getStep(), History.A, "held"),
+                new HostStarting(History.RESTARTED_A),
+                new HostReady(History.RESTARTED_A),
+                new FaultHealed(0));
     }
 
     int getStep() {

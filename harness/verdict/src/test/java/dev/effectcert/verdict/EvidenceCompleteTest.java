@@ -41,7 +41,6 @@ import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.Collections;
 import java.util.List;
@@ -80,7 +79,7 @@ class EvidenceCompleteTest {
         assertThat(history.judgeRun().outcome()).isEqualTo(Outcome.BLOCKED);
 
         // Without the limit, these are a lost effect and an incomplete plan.
-        history.scriptScenario(Scenario.Kind.SLOW_STEP);
+        history.scriptScenario(StagedWorkflows.Role.SLOW_STEP);
         history.removeEvents(FaultSkipped.class, _ -> true);
         assertThat(history.judgeRun().requirements())
                 .filteredOn(result -> result.reason() != Reason.CAPABILITY_NOT_DECLARED)
@@ -97,7 +96,7 @@ class EvidenceCompleteTest {
     @Test
     void shouldKeepAProvenDuplicateButVoidALossWhenEvidenceIsIncomplete() {
         history.scriptLoadStep().sendEffect(A, "first", 10).sendEffect(B, "second", 20);
-        history.scriptScenario(Scenario.Kind.SLOW_STEP);
+        history.scriptScenario(StagedWorkflows.Role.SLOW_STEP);
         assertThat(history.judgeReasons())
                 .isEqualTo(Map.of(SINGLE_EFFECT, REPEATED_EFFECT, NO_LOST_EFFECT, LOST_EFFECT));
 
@@ -227,7 +226,7 @@ class EvidenceCompleteTest {
 
             @Override
             public Plan getPlan() {
-                return getRun().createPlan();
+                return history.plan;
             }
 
             @Override
@@ -259,7 +258,8 @@ class EvidenceCompleteTest {
         records.add(new EvidenceRecord(
                 original.id(), original.timeNs(), new PassingRun(history).createAttempt(200, History.A, "damaged")));
 
-        Verdict verdict = Judge.judgeEvidence(MemoryEvidence.distributeRecords(history.run, records));
+        Verdict verdict = Judge.judgeEvidence(
+                MemoryEvidence.distributeRecords(history.run, records).withPlan(history.plan));
 
         assertThat(verdict.outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT)
@@ -273,7 +273,8 @@ class EvidenceCompleteTest {
     void shouldNameTheFirstGapInAnAgentsRecords() {
         List<EvidenceRecord> records = history.listRecords();
         records.removeIf(record -> record.id().equals(new RecordId(1, 7)));
-        assertThat(Judge.judgeEvidence(MemoryEvidence.distributeRecords(history.run, records))
+        assertThat(Judge.judgeEvidence(MemoryEvidence.distributeRecords(history.run, records)
+                                .withPlan(history.plan))
                         .getResult(EVIDENCE_COMPLETE)
                         .findings())
                 .extracting(Finding::message)

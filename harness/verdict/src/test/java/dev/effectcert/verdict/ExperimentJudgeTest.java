@@ -139,14 +139,17 @@ class ExperimentJudgeTest {
     }
 
     @Test
-    void shouldWaiveButNotCountInapplicableExperiment() {
+    void shouldWaiveButNotCountExperimentThatWasTwiceInapplicable() {
         startSingle().endExperiment();
         Experiment reset = CellScript.createExperiment(ActionKind.RESET_CONNECTIONS);
-        cell.requireExperiments(reset)
-                .startExperiment(reset)
-                .applyAction(0, new ActionInapplicable(0, "no connection"))
-                .sendEffect(A, "first")
-                .endExperiment();
+        cell.requireExperiments(reset);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(history.judgeReasons()).containsKey(Requirement.SINGLE_EFFECT);
+            cell.startExperiment(reset)
+                    .applyAction(0, new ActionInapplicable(0, "no connection"))
+                    .sendEffect(A, "first")
+                    .endExperiment();
+        }
 
         assertThat(history.judgeReasons()).isEmpty();
         assertThat(history.judgeRun().counts().experiments()).isOne();

@@ -11,7 +11,7 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Race;
-import dev.effectcert.plan.Scenario;
+import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -52,8 +52,13 @@ final class History {
     private final Set<StreamId> missingStreams = new HashSet<>();
 
     History(RunDescription run) {
+        this(run, List.of());
+    }
+
+    /** The run passes only once {@code scenarios} have landed on cells. */
+    History(RunDescription run, List<Scenario> scenarios) {
         this.run = run;
-        plan = run.createPlan();
+        plan = StagedWorkflows.createPlan(run, scenarios);
         new PassingRun(this).addEvents();
     }
 
@@ -114,28 +119,27 @@ final class History {
         return this;
     }
 
-    /** Scripts the second step of a load workflow of agent 0. */
+    /** Scripts the second and last step of a load workflow of agent 0. */
     StepScript scriptLoadStep() {
+        return scriptLoadStep(2);
+    }
+
+    /** Scripts the second step of a load workflow of agent 0 with {@code stepCount} steps. */
+    StepScript scriptLoadStep(int stepCount) {
         return new StepScript(
                 this,
                 plan.getWorkflows().stream()
                                 .filter(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.LOAD
                                         && workflow.group() == 0
-                                        && workflow.stepCount() > 1)
+                                        && workflow.stepCount() == stepCount)
                                 .findFirst()
                                 .orElseThrow()
                                 .firstStep()
                         + 1);
     }
 
-    StepScript scriptScenario(Scenario.Kind kind) {
-        return new StepScript(
-                this,
-                plan.getScenarios().stream()
-                        .filter(scenario -> scenario.kind() == kind && scenario.group() == 0)
-                        .findFirst()
-                        .orElseThrow()
-                        .step());
+    StepScript scriptScenario(StagedWorkflows.Role role) {
+        return new StepScript(this, StagedWorkflows.getStep(plan.getSchedule(), role));
     }
 
     Race findRace(Predicate<Race> condition) {
@@ -174,7 +178,7 @@ final class History {
     }
 
     MemoryEvidence toEvidence() {
-        var evidence = MemoryEvidence.distributeRecords(run, listRecords());
+        var evidence = MemoryEvidence.distributeRecords(run, listRecords()).withPlan(plan);
         evidence.streams().keySet().removeAll(missingStreams);
         return evidence;
     }

@@ -46,8 +46,8 @@ class JudgePropertiesTest {
 
         assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
         assertThat(verdict.counts().effects()).isEqualTo(834);
-        assertThat(verdict.counts().attempts()).isEqualTo(834L + retryCount + PassingRun.RETRY_COUNT);
-        assertThat(verdict.coverage().retriesAbsorbed()).isEqualTo(retryCount + PassingRun.RETRY_COUNT);
+        assertThat(verdict.counts().attempts()).isEqualTo(834L + retryCount);
+        assertThat(verdict.coverage().retriesAbsorbed()).isEqualTo(retryCount);
     }
 
     @Test
@@ -107,7 +107,9 @@ class JudgePropertiesTest {
         Collections.shuffle(records, random);
 
         Verdict verdict = Judge.judgeEvidence(
-                MemoryEvidence.distributeRecords(history.run, records), (_, _) -> {}, random.nextInt(1, 500));
+                MemoryEvidence.distributeRecords(history.run, records).withPlan(history.plan),
+                (_, _) -> {},
+                random.nextInt(1, 500));
 
         assertThat(verdict.getResult(EVIDENCE_COMPLETE).status()).isEqualTo(Status.MET);
         assertThat(verdict.encodeJson()).isEqualTo(history.judgeRun().encodeJson());

@@ -27,7 +27,6 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -57,13 +56,13 @@ class JudgeTest {
                         .map(id -> new RequirementResult(id, Status.MET, SATISFIED, id.getCondition(), 0, List.of()))
                         .toList());
         assertThat(verdict.outcome().getExitCode()).isZero();
-        assertThat(verdict.counts()).isEqualTo(new Verdict.Counts(8, 213, 834, 834, 836, 4, 4));
+        assertThat(verdict.counts()).isEqualTo(new Verdict.Counts(8, 213, 834, 834, 834, 4, 4));
         assertThat(verdict.coverage().controls()).isEqualTo(new Coverage.Controls(8, 8, 6, 6));
         assertThat(verdict.coverage().faults())
-                .contains(new Coverage.FaultCounts(CRASH, 15, 13, 8), new Coverage.FaultCounts(STOP, 6, 6, 4));
+                .contains(new Coverage.FaultCounts(CRASH, 23, 1, 1), new Coverage.FaultCounts(STOP, 10, 0, 0));
         assertThat(verdict.coverage().loadEffectsPerSecond())
-                .as("20 load steps in 100 ms")
-                .isEqualTo(200);
+                .as("772 load steps in 100 ms")
+                .isEqualTo(7720);
     }
 
     @Test
@@ -96,7 +95,7 @@ class JudgeTest {
     @Test
     void shouldFailARunningBranchThatIsPlannedAgainUnlessItsExecutorFailed() {
         var script = History.create(Guarantee.EFFECTIVELY_ONCE)
-                .scriptScenario(Scenario.Kind.PARALLEL_BRANCHES)
+                .scriptScenario(StagedWorkflows.Role.BRANCHES)
                 .holdAtGate(A, "first", 10, 3000)
                 .sendEffect(B, "second", 50)
                 .sendEffect(A, "first", 3010);

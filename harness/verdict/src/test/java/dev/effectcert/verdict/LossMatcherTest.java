@@ -23,7 +23,6 @@ import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
-import dev.effectcert.plan.Scenario;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -159,7 +158,7 @@ class LossMatcherTest {
         var script = scriptRepeat(2100).injectFault(CRASH, C, 20, 9000);
         script.assertRepeat(UNJUSTIFIED_REPEAT);
 
-        var relayed = script.history.scriptScenario(Scenario.Kind.SLOW_STEP);
+        var relayed = script.history.scriptScenario(StagedWorkflows.Role.SLOW_STEP);
         relayed.holdAtGate(A, "first", -9000, -8000).sendEffect(B, "first", -7000);
         script.assertRepeat(EXPLAINED_REPEAT);
     }
@@ -208,7 +207,7 @@ class LossMatcherTest {
         var first = new Sender(A.host(), lastIncarnation);
         var second = new Sender(B.host(), lastIncarnation);
         script.history
-                .scriptScenario(Scenario.Kind.SLOW_STEP)
+                .scriptScenario(StagedWorkflows.Role.SLOW_STEP)
                 .holdAtGate(first, "first", -9000, -8000)
                 .sendEffect(second, "first", -7000);
         script.sendEffect(first, "first", 10)

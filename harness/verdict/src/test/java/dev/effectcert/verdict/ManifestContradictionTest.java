@@ -68,9 +68,9 @@ class ManifestContradictionTest {
 
     @Test
     void shouldAcceptAStepTimeoutThatExpiredOrHadNoTimeTo() {
-        // holdSlowStep removes the gate records of the planned slow steps, so those are not staged.
-        runBody(holdSlowStep(10_100), B, "second", 4000).assertReasons(SINGLE_EFFECT, Reason.SCENARIO_NOT_STAGED);
-        holdSlowStep(9000).sendEffect(A, "first", 9100).assertReasons(SINGLE_EFFECT, Reason.SCENARIO_NOT_STAGED);
+
+        runBody(holdSlowStep(10_100), B, "second", 4000).assertReasons(SINGLE_EFFECT);
+        holdSlowStep(9000).sendEffect(A, "first", 9100).assertReasons(SINGLE_EFFECT);
     }
 
     @Test

@@ -18,7 +18,6 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.PlannedWorkflow;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
 import java.util.Map;
@@ -118,9 +117,7 @@ class MissingEffectClassifierTest {
     /** The previous step's effect arrives at time 0. */
     private static StepScript abandonUntil(long nextEffectMs) {
         var manifest = Runs.createManifest(Guarantee.AT_MOST_ONCE, Duration.ofSeconds(2));
-        // More steps than the default history has, so that the scripted step is not the last of its workflow.
-        var run = Runs.describeRun(manifest, 159, 988);
-        var script = new History(run).scriptLoadStep().abandonStep(5000);
+        var script = History.create(manifest).scriptLoadStep(3).abandonStep(5000);
         var workflow = script.history.plan.getWorkflowOfStep(script.step);
         var next =
                 new PassingRun(script.history).createAttempt(script.step + 1, new Sender(workflow.host(), 1), "first");
@@ -230,7 +227,7 @@ class MissingEffectClassifierTest {
     @Test
     void shouldNotBoundAnAbandonedBranchByTheEffectOfItsSibling() {
         var script = History.create(Guarantee.AT_MOST_ONCE)
-                .scriptScenario(Scenario.Kind.PARALLEL_BRANCHES)
+                .scriptScenario(StagedWorkflows.Role.BRANCHES)
                 .abandonStep(5000);
         script.history
                 .removeEvents(Attempt.class, attempt -> attempt.step() == script.step + 1)

@@ -4,7 +4,6 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.RESTARTED_A;
 
-import dev.effectcert.evidence.event.ClaimEvent;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
@@ -12,7 +11,6 @@ import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
 import java.util.List;
@@ -56,10 +54,9 @@ final class MistakeScripts {
     /** Without {@code takeoverTimeout}, A is under a fault of {@code kind} at its gate from 20 ms until 6 s. */
     static StepScript interruptOwner(Guarantee guarantee, Fault.Kind kind) {
         History history = History.create(Runs.createManifest(guarantee, null));
-        Fault fault = history.plan.getScenarios().reversed().stream()
-                .filter(scenario -> scenario.kind() == Scenario.Kind.FAULT && scenario.group() == 0)
-                .map(Scenario::fault)
-                .filter(planned -> planned.kind() == kind && planned.anchor() == Fault.Anchor.AFTER_CLAIM)
+        Fault fault = history.plan.getFaults().reversed().stream()
+                .filter(planned ->
+                        planned.kind() == kind && planned.role() == Fault.Role.EXECUTOR && planned.group() == 0)
                 .findFirst()
                 .orElseThrow();
         StepScript script = new StepScript(history, fault.step())
@@ -85,11 +82,9 @@ final class MistakeScripts {
     }
 
     static StepScript holdSlowStep(long endMs) {
-        // No other slow step shows an expiry.
-        History history = createHistoryWithStepTimeout(Runs.TAKEOVER_TIMEOUT);
-        ScenarioEditor.listScenarios(history, "slow-step")
-                .forEach(slowStep -> history.removeEvents(ClaimEvent.class, event -> event.step() == slowStep.step()));
-        return history.scriptScenario(Scenario.Kind.SLOW_STEP).holdAtGate(A, "first", 10, endMs);
+        return createHistoryWithStepTimeout(Runs.TAKEOVER_TIMEOUT)
+                .scriptScenario(StagedWorkflows.Role.SLOW_STEP)
+                .holdAtGate(A, "first", 10, endMs);
     }
 
     /** Declares a {@code stepTimeout} of 3 s. */

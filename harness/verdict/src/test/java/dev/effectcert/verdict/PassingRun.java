@@ -14,8 +14,6 @@ import dev.effectcert.evidence.event.ClaimEvent.RacerState;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
-import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
@@ -28,29 +26,21 @@ import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Race;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.verdict.history.RunHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/** Writes what a correct engine and harness record. Every scenario is staged, and no spare is used. */
+/** Writes what a correct engine and harness record.  */
 record PassingRun(History history) {
-    /** In each group, the successor that crashes has sent its predecessor's delivery again. */
-    static final int RETRY_COUNT = 2;
 
     void addEvents() {
         Plan plan = history.plan;
         plan.getGroups().forEach(this::addAgent);
-        Set<Integer> stagedWorkflows =
-                plan.getScenarios().stream().map(Scenario::workflow).collect(Collectors.toSet());
+
         List<PlannedWorkflow> workflows = plan.getWorkflows().stream()
-                .filter(workflow -> !stagedWorkflows.contains(workflow.index()))
+                .filter(workflow -> workflow.purpose() != PlannedWorkflow.Purpose.SCENARIO)
                 .toList();
         workflows.forEach(workflow -> history.addEvents(
                 SETUP_MS, workflow.group(), new WorkflowSubmitted(workflow.index(), workflow.host())));
@@ -63,14 +53,7 @@ record PassingRun(History history) {
                     .forEach(host -> history.addEvents(
                             SETUP_MS, race.group(), createAttempt(race.step(), new Sender(host, 1), "racer" + host)));
         }
-        // These end before any other workflow is submitted, so that their faults explain nothing in it.
-        PassingScenario.addScenarios(history, plan.getScenarios(), 2 * SETUP_MS);
-        plan.getSpareRounds().stream()
-                .flatMap(List::stream)
-                .flatMap(spare -> Stream.of(spare.fault(), spare.successorFault()))
-                .filter(Objects::nonNull)
-                .forEach(fault -> history.addEvents(
-                        SETUP_MS, fault.group(), new FaultSkipped(fault.id(), SkipReason.UNUSED_SPARE)));
+        new StagedWorkflows(history).addEvents();
         for (PlannedWorkflow workflow : workflows) {
             var sender = new Sender(workflow.host() ^ 1, 1);
             RunHistory.streamSteps(workflow)

@@ -76,7 +76,6 @@ import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
-import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.RunEvent;
@@ -85,14 +84,11 @@ import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
-import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
-import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Race;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,8 +100,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -249,11 +243,11 @@ class ReasonTest {
             case RECOVERY_NOT_OBSERVED -> deliverFromCrashedOwner();
             case BRANCHES_NOT_CONCURRENT ->
                 history.removeEvents(GateOpened.class, _ -> true)
-                        .scriptScenario(Scenario.Kind.PARALLEL_BRANCHES)
+                        .scriptScenario(StagedWorkflows.Role.BRANCHES)
                         .holdAtGate(A, "first", 2 * SETUP_MS, 2 * SETUP_MS + 1)
                         .sendEffect(A, "first", 10)
                         .history;
-            case SCENARIO_NOT_STAGED -> history.removeEvents(ScenarioEnded.class, _ -> true);
+            case SCENARIO_NOT_STAGED -> ScenarioCoverageTest.createUnstagedHistory();
             case SATISFIED,
                     LOW_DETECTION_POWER,
                     OWNERSHIP_IS_CONNECTION,
@@ -344,42 +338,16 @@ class ReasonTest {
     }
 
     private History deliverFromCrashedOwner() {
-        // Each successor of a crashed owner becomes a later incarnation of that owner.
-        Map<Integer, Integer> ownersByStep = history.plan.getScenarios().stream()
-                .filter(scenario -> scenario.fault() != null
-                        && scenario.fault().kind() == Fault.Kind.CRASH
-                        && scenario.fault().role() == Fault.Role.EXECUTOR)
-                .collect(Collectors.toMap(Scenario::step, Scenario::owner));
-        BiFunction<Integer, Sender, Sender> toOwner =
-                (step, sender) -> ownersByStep.getOrDefault(step, sender.host()) == sender.host()
-                        ? sender
-                        : new Sender(ownersByStep.get(step), sender.incarnation() + 1);
-        return history.removeEvents(ClaimReported.class, result -> ownersByStep.containsKey(result.step()))
-                .replaceEvents(
+        int step = StagedWorkflows.getStep(history.plan.getSchedule(), StagedWorkflows.Role.CRASH);
+        Sender restartedOwner = new Sender(StagedWorkflows.OWNER.host(), StagedWorkflows.OWNER.incarnation() + 1);
+        return history.removeEvents(
                         GateEntered.class,
-                        entry -> new GateEntered(
-                                entry.step(), toOwner.apply(entry.step(), entry.sender()), entry.executionId()))
+                        entry -> entry.step() == step && entry.sender().equals(StagedWorkflows.RIVAL))
                 .replaceEvents(
                         Attempt.class,
-                        attempt -> new Attempt(
-                                attempt.step(),
-                                toOwner.apply(attempt.step(), attempt.sender()),
-                                attempt.logicalId(),
-                                attempt.deliveryId(),
-                                attempt.executionId(),
-                                attempt.payload()))
-                .replaceEvents(
-                        FaultStarted.class,
-                        start -> new FaultStarted(
-                                start.fault(),
-                                start.targets().stream()
-                                        .map(target -> toOwner.apply(
-                                                history.plan
-                                                        .getFaults()
-                                                        .get(start.fault())
-                                                        .step(),
-                                                target))
-                                        .toList()));
+                        attempt -> attempt.step() == step
+                                ? new PassingRun(history).createAttempt(step, restartedOwner, "first")
+                                : attempt);
     }
 
     @Test

@@ -107,7 +107,7 @@ class RecoveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 6", "1, 5"})
+    @CsvSource({"0, 1", "1, 0"})
     void shouldCountALostReplyOfTheClaimantWithoutATakeover(int claimant, int hitCount) {
         var history = scriptFault(History.create(), LOST_REPLY, Fault.Anchor.CLAIM_ENTRY)
                 .claimStep(new Sender(claimant, 1), true, 10, 30)
@@ -115,7 +115,7 @@ class RecoveryTest {
                 .history;
         history.replaceEvents(FaultLanded.class, landed -> new FaultLanded(landed.fault(), false));
         assertThat(history.judgeRun().coverage().faults())
-                .contains(new Coverage.FaultCounts(LOST_REPLY, 6, 6, hitCount));
+                .contains(new Coverage.FaultCounts(LOST_REPLY, 14, 1, hitCount));
     }
 
     @Test

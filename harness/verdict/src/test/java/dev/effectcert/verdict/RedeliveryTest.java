@@ -24,7 +24,6 @@ import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.Scenario;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -132,7 +131,7 @@ class RedeliveryTest {
     void shouldAllowAResendThatQueuedBehindAnotherStepsSlowAck(long resendMs, int findingCount) {
         var script = scriptCompletedStep().sendEffect(A, "first", resendMs);
         script.history
-                .scriptScenario(Scenario.Kind.SLOW_STEP)
+                .scriptScenario(StagedWorkflows.Role.SLOW_STEP)
                 .sendEffect(A, "first", 2500)
                 .delayAck(A, AckOutcome.LATE, 2500, 9500);
         assertThat(script.listFindings(BOUNDED_REDELIVERY)).hasSize(findingCount);

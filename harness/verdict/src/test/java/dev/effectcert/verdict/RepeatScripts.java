@@ -3,7 +3,6 @@ package dev.effectcert.verdict;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.time.Duration;
@@ -26,7 +25,7 @@ final class RepeatScripts {
     }
 
     static StepScript scriptScenario(Duration stepTimeout) {
-        return History.create(createManifest(stepTimeout)).scriptScenario(Scenario.Kind.SLOW_STEP);
+        return History.create(createManifest(stepTimeout)).scriptScenario(StagedWorkflows.Role.SLOW_STEP);
     }
 
     private static Manifest createManifest(Duration stepTimeout) {
@@ -35,6 +34,6 @@ final class RepeatScripts {
 
     static StepScript scriptWithoutTakeover() {
         return History.create(Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, null))
-                .scriptScenario(Scenario.Kind.RIVAL_RESTART);
+                .scriptScenario(StagedWorkflows.Role.SLOW_STEP);
     }
 }

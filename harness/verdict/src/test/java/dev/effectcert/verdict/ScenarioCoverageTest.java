@@ -2,171 +2,118 @@ package dev.effectcert.verdict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
-import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
-import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
-import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.ScenarioResult;
-import dev.effectcert.evidence.event.WorkflowEvent;
-import dev.effectcert.plan.Scenario;
-import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.legacy.PairScenario;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScenarioCoverageTest {
-    private final History history = History.create();
+    private static final Experiment CRASH = CellScript.createExperiment(ActionKind.CRASH_HOST);
+    private static final Scenario SCENARIO = new Scenario("crash/after-claim", CRASH, true);
 
-    static List<String> listNames() {
-        return History.create().plan.getSpareRounds().getFirst().stream()
-                .map(Scenario::name)
-                .toList();
-    }
-
-    @ParameterizedTest
-    @MethodSource("listNames")
-    void shouldBlockUntilAScenarioOrItsSpareIsStaged(String name) {
-        disturbScenarios(name);
-        assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.SINGLE_EFFECT, Reason.SCENARIO_NOT_STAGED));
-
-        runSpares();
-        assertThat(history.judgeRun().outcome()).isEqualTo(Outcome.PASS);
+    static History createUnstagedHistory() {
+        return missScenario(SCENARIO);
     }
 
     @Test
-    void shouldNotCountAScenarioOnTheAgentsWordAlone() {
-        history.removeEvents(ScenarioEnded.class, _ -> true);
-        history.plan
-                .getSpareRounds()
-                .getFirst()
-                .forEach(spare ->
-                        history.addEvents(0, spare.group(), new ScenarioEnded(spare.id(), ScenarioResult.STAGED)));
-
-        assertThat(history.judgeRun().coverage().scenarios())
-                .containsExactlyElementsOf(listNames().stream()
-                        .map(name -> new Coverage.ScenarioCounts(name, 1, 0, 0))
-                        .toList());
-    }
-
-    @Test
-    void shouldIgnoreRecordsAfterTheEndAndAnEndOnAnotherAgent() {
-        var editor = ScenarioEditor.isolateScenario(history, "slow-step").moveEvent(ScenarioEnded.class, 0, -5000);
-        editor.assertNotStaged("no execution was held");
-
-        ScenarioEnded end = editor.getEvent(ScenarioEnded.class, 0);
-        editor.removeEvent(ScenarioEnded.class, 0);
-        history.addEvents(0, 1 - editor.scenario().group(), end);
-        editor.assertNotStaged("did not run");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"lost-reply/after-claim", "partition/after-claim/peers/both", "withheld-ack/effect-stored"})
-    void shouldExcuseButNotCountAFaultThatTwiceMetNoTraffic(String name) {
-        List<ScenarioEditor> editors = listEditors(name);
-        editors.forEach(editor -> editor.unconfirmFault(0));
-        assertThat(history.judgeRun().outcome()).isEqualTo(Outcome.PASS);
-        assertThat(history.judgeRun().coverage().scenarios()).contains(new Coverage.ScenarioCounts(name, 2, 0, 2));
-
-        editors.getFirst().moveEvent(FaultSkipped.class, 0, -300).assertNotStaged("had no traffic");
-    }
-
-    @Test
-    void shouldExcuseAnOwnerThatNeverWaitsForItsAck() {
-        List<ScenarioEditor> editors = Stream.of("crash/effect-stored", "pause/after-ack")
-                .flatMap(name -> listEditors(name).stream())
-                .toList();
-        for (ScenarioEditor editor : editors) {
-            Attempt attempt = editor.getEvent(Attempt.class, 0);
-            editor.replaceEvent(FaultLanded.class, 0, landing -> new FaultLanded(landing.fault(), false))
-                    .addEvent(
-                            editor.getTimeMs(Attempt.class, 0),
-                            new AckAnomaly(attempt.step(), attempt.sender(), null, AckOutcome.CONNECTION_CLOSED, 0));
-        }
-        assertThat(history.judgeRun().outcome()).isEqualTo(Outcome.PASS);
-
-        for (String name : List.of("crash/effect-stored", "pause/after-ack")) {
-            ScenarioEditor.isolateScenario(history, name).assertNotStaged("did not wait for its ack");
-        }
-    }
-
-    @Test
-    void shouldNotExcuseAScenarioOnTheAgentsWordAlone() {
-        listEditors("crash/after-claim")
-                .forEach(editor -> editor.unconfirmFault(0)
-                        .replaceEvent(
-                                ScenarioEnded.class,
-                                0,
-                                end -> new ScenarioEnded(end.scenario(), ScenarioResult.INAPPLICABLE)));
-
-        assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.SINGLE_EFFECT, Reason.SCENARIO_NOT_STAGED));
-    }
-
-    @Test
-    void shouldNameTheScenarioAndCiteItsResults() {
-        disturbScenarios("pause/after-ack");
-
-        Verdict verdict = history.judgeRun();
+    void shouldNameAScenarioThatNeverLanded() {
+        Verdict verdict = createUnstagedHistory().judgeRun();
 
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).findings())
                 .singleElement()
                 .satisfies(finding -> {
-                    assertThat(finding.message()).contains("pause/after-ack", "disturbed=2");
-                    assertThat(history.listCitedEvents(finding)).hasSize(2).hasOnlyElementsOfType(ScenarioEnded.class);
+                    assertThat(finding.reason()).isEqualTo(Reason.SCENARIO_NOT_STAGED);
+                    assertThat(finding.message()).contains("crash/after-claim", "did not reach its point");
                 });
         assertThat(verdict.coverage().scenarios())
-                .contains(
-                        new Coverage.ScenarioCounts("pause/after-ack", 2, 0, 0),
-                        new Coverage.ScenarioCounts("branch-crash/2", 2, 2, 0));
+                .containsExactly(new Coverage.ScenarioCounts("crash/after-claim", 1, 0, 0));
     }
 
     @Test
-    void shouldNotCountFaultsOfUnusedSparesAsPlanned() {
-        long expectedCount = history.plan.getScenarios().stream()
-                .flatMap(scenario -> Stream.of(scenario.fault(), scenario.successorFault()))
-                .filter(Objects::nonNull)
-                .count();
-
-        assertThat(history.judgeRun().coverage().faults().stream()
-                        .mapToLong(Coverage.FaultCounts::planned)
-                        .sum())
-                .isEqualTo(expectedCount);
+    void shouldPassWithoutAnOptionalScenario() {
+        assertThat(missScenario(new Scenario("optional", CRASH, false)).judgeReasons())
+                .doesNotContainValue(Reason.SCENARIO_NOT_STAGED);
     }
 
-    private List<ScenarioEditor> listEditors(String name) {
-        return ScenarioEditor.listScenarios(history, name).stream()
-                .map(scenario -> new ScenarioEditor(history, scenario))
-                .toList();
+    @Test
+    void shouldBlameTheHarnessForAScheduledScenarioThatNoAgentPlanned() {
+        assertThat(new History(History.create().run, List.of(SCENARIO)).judgeReasons())
+                .isEqualTo(Map.of(Requirement.SINGLE_EFFECT, Reason.PLAN_INCOMPLETE));
     }
 
-    /** Stages the first round of spares, whose workflows had run without faults. */
-    private void runSpares() {
-        List<Scenario> spares = history.plan.getSpareRounds().getFirst();
-        for (Scenario spare : spares) {
-            List<Integer> steps = RunHistory.streamSteps(history.plan.getWorkflowOfStep(spare.step()))
-                    .boxed()
-                    .toList();
-            history.removeEvents(WorkflowEvent.class, event -> event.workflow() == spare.workflow())
-                    .removeEvents(Attempt.class, attempt -> steps.contains(attempt.step()))
-                    .removeEvents(
-                            FaultSkipped.class,
-                            skip -> steps.contains(
-                                    history.plan.getFaults().get(skip.fault()).step()));
-        }
-        PassingScenario.addScenarios(history, spares, 0);
+    @Test
+    void shouldCountTheFaultOfAScenarioAsAHit() {
+        History history = new History(History.create().run, List.of(SCENARIO));
+        history.replaceEvents(FaultLanded.class, landing -> new FaultLanded(landing.fault(), false));
+        takeOverStep(new CellScript(history, 0)
+                .startExperiment(CRASH)
+                .sendEffect(History.A, "first")
+                .endExperiment());
+
+        assertThat(history.judgeReasons()).containsOnlyKeys(Requirement.PAUSE_RECOVERY, Requirement.PARTITION_RECOVERY);
+        Coverage coverage = history.judgeRun().coverage();
+        assertThat(coverage.scenarios()).containsExactly(new Coverage.ScenarioCounts("crash/after-claim", 2, 1, 0));
+        assertThat(coverage.faults()).contains(new Coverage.FaultCounts(Fault.Kind.CRASH, 24, 2, 1));
     }
 
-    private void disturbScenarios(String name) {
-        history.replaceEvents(
-                ScenarioEnded.class,
-                end -> history.plan.getScenarios().get(end.scenario()).name().equals(name)
-                        ? new ScenarioEnded(end.scenario(), ScenarioResult.DISTURBED)
-                        : end);
+    @Test
+    void shouldFindAnUndeclaredTakeoverInACell() {
+        History history =
+                new History(History.create(Runs.createManifest(Guarantee.EXACTLY_ONCE, null)).run, List.of(SCENARIO));
+        takeOverStep(new CellScript(history, 0));
+
+        assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.CRASH_RECOVERY, Reason.UNDECLARED_TAKEOVER));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.2.0, STAGED, false", "0.2.0, DISTURBED, true", "0.2.0, INAPPLICABLE, true", "0.1.0, STAGED, true"})
+    void shouldRequireTheConfirmedScenariosOfAStoredRun(
+            String harnessVersion, ScenarioResult result, boolean isBlocked) {
+        ObjectNode run = Json.MAPPER.valueToTree(History.create().run);
+        History history = new History(
+                        Json.MAPPER.convertValue(run.put("harnessVersion", harnessVersion), RunDescription.class))
+                .addEvents(0, 0, new ScenarioEnded(0, result));
+        ObjectNode schedule = Json.decode(history.plan.encodeSchedule(), ObjectNode.class);
+        schedule.putArray("scenarios")
+                .addPOJO(new PairScenario(0, "slow-step", PairScenario.Kind.SLOW_STEP, 0, 0, 0, 0, 1, null, null));
+        schedule.remove("cellScenarios");
+        Plan plan = Plan.decodeSchedule(Json.encode(schedule), history.run.profile(), history.run.manifest());
+
+        assertThat(Judge.judgeEvidence(history.toEvidence().withPlan(plan))
+                        .getResult(Requirement.SINGLE_EFFECT)
+                        .reason())
+                .isEqualTo(isBlocked ? Reason.SCENARIO_NOT_STAGED : Reason.SATISFIED);
+    }
+
+    private static History missScenario(Scenario scenario) {
+        History history = new History(History.create().run, List.of(scenario));
+        new CellScript(history, 0)
+                .startExperiment(CRASH)
+                .sendEffect(History.A, "first")
+                .endExperiment();
+        return history;
+    }
+
+    private static void takeOverStep(CellScript cell) {
+        cell.startExperiment(CRASH).crashOwner();
+        cell.addEvents(new GateEntered(cell.getStep(), History.B, "second" + cell.getStep()))
+                .sendEffect(History.B, "second")
+                .restartOwner()
+                .endExperiment();
     }
 }

@@ -47,8 +47,8 @@ final class Preflight {
 
     static void checkResources(Profile profile, LabSize size, Resources available) {
         int processCount = size.shardCount() * LabConfig.WITNESSES_PER_SHARD + size.agentCount() + 1;
-        int cellCount = profile.findExperiments().isPresent() ? size.agentCount() : 0;
-        long memoryBytes = cellCount * CellCapacity.MIN_BYTES_PER_CELL
+
+        long memoryBytes = size.agentCount() * CellCapacity.MIN_BYTES_PER_CELL
                 + profile.hosts() * MEMORY_BYTES_PER_HOST
                 + processCount * MEMORY_BYTES_PER_HARNESS_PROCESS;
         long diskBytes = BASE_DISK_BYTES + profile.steps() * DISK_BYTES_PER_STEP;
@@ -58,7 +58,7 @@ final class Preflight {
             problems.add("memory: %s hosts%s and %s harness processes need %s MiB, but %s MiB is available"
                     .formatted(
                             profile.hosts(),
-                            cellCount > 0 ? ", one cell on each agent" : "",
+                            ", one cell on each agent",
                             processCount,
                             memoryBytes / MIB,
                             available.memoryBytes() / MIB));

@@ -7,7 +7,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.migration.Version1Migration;
+import dev.effectcert.plan.legacy.Version1Migration;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import java.io.IOException;

@@ -132,7 +132,7 @@ public final class CellEvidence implements EvidenceSource {
         return source.getRun();
     }
 
-    /** Returns a plan with no races or scenarios, and one host group whose index is the cell's agent. */
+    /** Returns a plan with no races, and one host group whose index is the cell's agent. */
     @Override
     public Plan getPlan() {
         return plan;

@@ -1,6 +1,6 @@
 package dev.effectcert.evidence.event;
 
-/** Whether a scenario forced its interleaving, and if not, why. */
+/** In bundle formats 1 and 2, whether a scenario forced its interleaving, and if not, why. */
 public enum ScenarioResult {
     STAGED,
     /** No executor on the scenario's agent reached one of its anchors. */

@@ -16,6 +16,9 @@ import java.util.List;
  * @param records from the start of the experiment to its end
  */
 public record ExperimentAttempt(Experiment experiment, Status status, String cause, List<EvidenceRecord> records) {
+    /** An action may meet no traffic by chance, so an experiment is waived only after this many inapplicable attempts. */
+    public static final int MIN_INAPPLICABLE_COUNT = 2;
+
     public enum Status {
         /** Every point was reached, every action left its own record, and no noise touched the attempt. */
         LANDED,

@@ -15,6 +15,8 @@ public final class CellCapacity {
     // Cells mostly wait for leases to expire.
     private static final int DEFAULT_CELLS_PER_CORE = 4;
     private static final int DEFAULT_MAX_CELLS = 256;
+    // On a small machine their starts alone would keep the mean load too high to add these.
+    private static final int MIN_SCENARIO_CELLS = 6;
     // A starting cell keeps about one core busy for each of its processes.
     private static final int CORES_PER_STARTING_CELL = 4;
     // Its usage cannot be measured yet, so it is charged that of a heavy engine.
@@ -85,7 +87,11 @@ public final class CellCapacity {
 
     /** Before the load, every experiment waits for the traces. After it, waiting would help no other phase. */
     private int getMinBusyCount() {
-        return phase == Phase.HEALING ? machine.getCoreCount() : getMaxStartingCount();
+        return switch (phase) {
+            case SCENARIOS -> Math.max(MIN_SCENARIO_CELLS, machine.getCoreCount());
+            case HEALING -> machine.getCoreCount();
+            default -> getMaxStartingCount();
+        };
     }
 
     /** Returns whether a cell may join {@code liveCount} others, of which {@code startingCount} are not ready yet. */
@@ -108,6 +114,8 @@ public final class CellCapacity {
     }
 
     private int getMaxStartingCount() {
-        return Math.max(1, machine.getCoreCount() / CORES_PER_STARTING_CELL);
+        // A cell for scenarios spends half of its start waiting at the gates of its controls.
+        int factor = phase == Phase.SCENARIOS ? 2 : 1;
+        return Math.max(1, factor * machine.getCoreCount() / CORES_PER_STARTING_CELL);
     }
 }

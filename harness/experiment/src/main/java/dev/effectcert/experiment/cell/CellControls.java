@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class CellControls implements CellListener {
     // The judge takes a request for a long poll only if it waited in two profiles.
-    private static final int WORKFLOW_COUNT = 2;
+    private static final int WORKFLOW_COUNT = ProcessCell.HOST_COUNT;
     private static final WorkflowSpec SPEC = new WorkflowSpec(2, false, false, List.of(0), 0);
     private static final Duration MAX_HOLD = Duration.ofSeconds(5);
 

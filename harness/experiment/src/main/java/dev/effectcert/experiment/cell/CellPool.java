@@ -34,6 +34,7 @@ final class CellPool {
     private final List<JobResult> unreportedResults = new ArrayList<>();
     private final Deque<ExperimentCell> idleCells = new ArrayDeque<>();
     private long requestCount;
+    private long lastJobEndNs = System.nanoTime();
     private int startingCount;
     private int workingCount;
     private int retiredCount;
@@ -76,6 +77,10 @@ final class CellPool {
                 Waits.runBlocking(() -> acceptReports(nextSample));
             } while (!nextSample.hasPassed());
         }
+    }
+
+    Duration getIdleTime() {
+        return Duration.ofNanos(System.nanoTime() - lastJobEndNs);
     }
 
     void skipRemainingJobs() {
@@ -143,6 +148,7 @@ final class CellPool {
 
     private void finishJob(ExperimentCell cell, JobResult result) {
         workingCount--;
+        lastJobEndNs = System.nanoTime();
         unreportedResults.add(result);
         if (cell.isReusable()) {
             reuseCount++;

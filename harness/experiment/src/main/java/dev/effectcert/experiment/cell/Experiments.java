@@ -52,7 +52,9 @@ public final class Experiments implements AutoCloseable {
         this.sandbox = sandbox;
         capacity = new CellCapacity(maxCellCount, Machine.CURRENT, sandbox::getUsageShare);
         scheduler = new ExperimentScheduler(
-                context.share().run(), event -> cells.getFirst().recordEvent(event));
+                context.share().run(),
+                context.plan().getScenarios(),
+                event -> cells.getFirst().recordEvent(event));
         pool = new CellPool(
                 context.share().agentIndex(),
                 hasScheduler() ? scheduler : remoteScheduler,
@@ -66,17 +68,25 @@ public final class Experiments implements AutoCloseable {
         return scheduler;
     }
 
-    /** Starts the run's experiments, if it has any, in the processor time that the main deployment leaves. */
+    /** Starts the run's experiments in the processor time that the main deployment leaves. */
     public void startExperiments() {
-        if (context.share().run().hasCells()) {
 
-            backgroundJobs = context.tasks().forkTask(() -> {
-                pool.startPool();
-                if (hasScheduler()) {
-                    scheduler.planRun();
-                }
-                pool.runJobs(List.of());
-            });
+        backgroundJobs = context.tasks().forkTask(() -> {
+            pool.startPool();
+            if (hasScheduler()) {
+                scheduler.planRun();
+            }
+            pool.runJobs(List.of());
+        });
+    }
+
+    /** Blocks until the scenarios have ended, if they are the only experiments. They are few, and the load would disturb them. */
+    public void awaitScenarios() {
+        if (backgroundJobs == null) {
+            scheduler.skipPlanning();
+        } else if (context.plan().hasOnlyScenarios()) {
+            capacity.setPhase(Phase.SCENARIOS);
+            Waits.awaitResult(backgroundJobs);
         }
     }
 
@@ -97,7 +107,7 @@ public final class Experiments implements AutoCloseable {
         do {
             pool.runJobs(corrections);
             // A stall that began in the last experiment is recorded only once it has passed the threshold.
-            Waits.sleepFor(context.plan().getStallThreshold().multipliedBy(2));
+            Waits.sleepFor(context.plan().getStallThreshold().multipliedBy(2).minus(pool.getIdleTime()));
             corrections = cells.stream()
                     .flatMap(cell -> cell.pollCorrections().stream())
                     .toList();

@@ -58,6 +58,10 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     public boolean startCell() {
         return callInCell(false, () -> {
             cell.startProcesses();
+            if (!explorer.needsIdleBaseline()) {
+                // The first workflow of a host can stall it, which would discard an experiment.
+                runControls();
+            }
             return true;
         });
     }
@@ -171,9 +175,13 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         cell.finishWorkflows();
         // They follow the first job, since the explorer takes all traffic before it for that of an idle engine.
         if (isClean && !hasRunControls) {
-            hasRunControls = true;
-            cell.runControls();
+            runControls();
         }
+    }
+
+    private void runControls() {
+        hasRunControls = true;
+        cell.runControls();
     }
 
     private <T> T callInCell(T resultIfStopped, Supplier<T> call) {

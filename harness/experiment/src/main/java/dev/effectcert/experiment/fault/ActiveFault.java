@@ -4,7 +4,6 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,25 +41,16 @@ public final class ActiveFault {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Returns whether it is known if the fault landed. For a crash or a pause it is known at once. */
-    public boolean awaitConfirmation(Duration timeout) {
-        return Waits.awaitCompletion(confirmation, timeout);
-    }
-
     /** Reverts the fault, and waits until its targets are running and healthy. */
     public void healFault() {
-        healFault(() -> {});
-    }
 
-    /** Like {@link #healFault()}, and runs {@code onReverted} before it waits for the targets. */
-    public void healFault(Runnable onReverted) {
         tasks.runInParallel(appliedFaults, appliedFault -> appliedFault.undo().run());
         Waits.awaitResult(confirmation);
         if (!fault.kind().endsProcess()) {
             // A slow health check must not lengthen the recorded fault, which can excuse a repeat.
             log.recordEnd(fault.id());
         }
-        onReverted.run();
+
         if (fault.role() == Fault.Role.SERVICES) {
             // A service may depend on those before it.
             targets.forEach(Supervisor::restoreReadiness);

@@ -26,7 +26,7 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
         this(CompletableFuture.completedFuture(confirmed), undo);
     }
 
-    /** Applies a fault of any kind but {@code WITHHELD_ACK}. */
+    /** Applies a fault of any kind but {@code RESET} and {@code WITHHELD_ACK}. */
     public static AppliedFault applyToHost(Fault fault, Host host, Plan plan, DeploymentGateway gateway) {
         return switch (fault.kind()) {
             case CRASH -> crashProcess(host.getIncarnation());
@@ -36,9 +36,8 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
             case PARTITION ->
                 partitionHost(host.getIndex(), host.getLinks(), Objects.requireNonNull(fault.partition()), gateway);
             case LOST_REPLY -> discardReply(host, fault.anchor() == Fault.Anchor.CLAIM_ENTRY, plan.getSettleTime());
-            case RESET -> resetConnections(host.getLinks());
-            case WITHHELD_ACK ->
-                throw new IllegalArgumentException("a fault of kind " + fault.kind() + " needs its ack");
+            case RESET, WITHHELD_ACK ->
+                throw new IllegalArgumentException("a fault of kind " + fault.kind() + " has an action of its own");
         };
     }
 
@@ -60,7 +59,7 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
     }
 
     /** Lands when the link proxy or the gateway first holds traffic of {@code host}. */
-    public static AppliedFault partitionHost(
+    private static AppliedFault partitionHost(
             int host, HostLinks links, Partition partition, DeploymentGateway gateway) {
         CompletableFuture<Boolean> heldTraffic = new CompletableFuture<>();
         Runnable onHeld = () -> heldTraffic.complete(true);
@@ -95,20 +94,5 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
         return new AppliedFault(
                 Waits.awaitResult(links.armLostReply(onClaimLink, duration)).discarded(),
                 () -> Waits.awaitResult(links.heal()));
-    }
-
-    static AppliedFault resetConnections(HostLinks links) {
-        return new AppliedFault(Waits.awaitResult(links.resetConnections()) > 0, () -> {});
-    }
-
-    /** Lands at the undo, if the sender was waiting at the start and nothing has released its ack since. */
-    static AppliedFault withholdAck(Breakpoint anchor) {
-        boolean wasSenderWaiting = anchor.isSenderWaiting();
-        CompletableFuture<Boolean> withheld = new CompletableFuture<>();
-        return new AppliedFault(withheld, () -> {
-            boolean isAckHeld = anchor.isHoldingResponse();
-            anchor.closeConnection();
-            withheld.complete(wasSenderWaiting && isAckHeld);
-        });
     }
 }

@@ -26,22 +26,7 @@ public final class Breakpoints {
 
     /** At {@code EFFECT_STORED} it also holds its sender's retries, since the ack of any would let the sender continue. */
     public Breakpoint addBreakpoint(Anchor anchor, int step) {
-        return getByStep(anchor).computeIfAbsent(step, _ -> new Breakpoint(anchor == Anchor.EFFECT_STORED, null));
-    }
-
-    /** Makes the breakpoint of {@code step} at {@code EFFECT_STORED} hold the first attempt and none of its retries. */
-    public void addSingleAttemptBreakpoint(int step) {
-        getByStep(Anchor.EFFECT_STORED).put(step, new Breakpoint(false, null));
-    }
-
-    /**
-     * Adds retry-holding breakpoints for the first two senders of {@code step}, and returns the second. {@link
-     * #addBreakpoint} then returns the first.
-     */
-    public Breakpoint addSuccessorBreakpoint(Anchor anchor, int step) {
-        Breakpoint successor = new Breakpoint(true, null);
-        getByStep(anchor).put(step, new Breakpoint(true, successor));
-        return successor;
+        return getByStep(anchor).computeIfAbsent(step, _ -> new Breakpoint(anchor == Anchor.EFFECT_STORED));
     }
 
     public void onGateEntry(Sender sender, int step, String executionId, PendingResponse response) {

@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.action.Action;
 import dev.effectcert.experiment.action.ActionContext;
 import dev.effectcert.experiment.action.Actions;
@@ -62,6 +63,10 @@ final class ActiveInjection {
             Gate latest = ownerGates.getLast();
             ownerGates.removeIf(gate -> gate.step() == latest.step() && !gate.equals(latest));
         }
+    }
+
+    Sender getSender() {
+        return context.trigger().sender();
     }
 
     Action getAction() {

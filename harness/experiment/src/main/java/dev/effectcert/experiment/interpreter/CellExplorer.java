@@ -49,13 +49,19 @@ public final class CellExplorer {
     private final Queue<CellWorkflow> oldWorkflows = new ArrayDeque<>();
 
     private int cleanCheckCount;
-    private boolean hasIdleBaseline;
+    private boolean needsIdleBaseline;
 
     /** Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic. */
     public CellExplorer(Cell cell, Plan plan) {
         this.cell = cell;
         times = new HoldTimes(plan);
+        needsIdleBaseline = !plan.hasOnlyScenarios();
         observeMessages(idleTraffic::addStartupMessage);
+    }
+
+    /** Returns whether the cell must stay without workflows, until its first job has observed the idle traffic. */
+    public boolean needsIdleBaseline() {
+        return needsIdleBaseline;
     }
 
     /** Runs {@code base} several times, and records its trace, or else why there is none. */
@@ -104,10 +110,10 @@ public final class CellExplorer {
     }
 
     private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
-        if (!hasIdleBaseline) {
+        if (needsIdleBaseline) {
             observeMessages(idleTraffic::addIdleMessage);
             Waits.sleepFor(isTraced ? times.getExpiryTime() : times.getHeartbeatTime());
-            hasIdleBaseline = true;
+            needsIdleBaseline = false;
         }
         boolean hasFaults = !experiment.injections().isEmpty();
         if (hasFaults) {

@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.action.Action;
 import dev.effectcert.experiment.action.ActionContext;
 import dev.effectcert.gateway.PendingResponse;
@@ -28,6 +29,15 @@ final class InjectionSequence {
 
     Optional<Point> findNextPoint() {
         return planned.stream().skip(started.size()).findFirst().map(Injection::point);
+    }
+
+    /** Returns whether an injection that follows a started one has {@code point}, and {@code sender} has reached no point yet. */
+    boolean awaitsSuccessor(Point point, Sender sender) {
+        return !started.isEmpty()
+                && started.stream().noneMatch(injection -> injection.getSender().equals(sender))
+                && planned.stream()
+                        .skip(started.size())
+                        .anyMatch(injection -> injection.point().equals(point));
     }
 
     boolean isApplying() {

@@ -41,6 +41,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** While a host waits at a point or in a round of a race. */
     private static final long PROMPT_TICK_MS = 10;
 
+    private record StoredEffect(Attempt attempt, PendingResponse ack, Stopwatch age) {}
+
     private final Cell cell;
 
     private final HoldTimes times;
@@ -58,6 +60,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** By step, the age of its first gate entry since the last point. */
     private final Map<Integer, Stopwatch> entryAges = new HashMap<>();
 
+    private final List<StoredEffect> earlyEffects = new ArrayList<>();
     private boolean hasStarted;
     private boolean hasEnded;
 
@@ -107,6 +110,9 @@ final class Interpreter implements CellListener, MessageInterceptor {
         if (isAwaited(Point.PREVIOUS_FAULT) || (isAwaited(Point.WAIT) && waits.isAtWaitPoint())) {
             startInjection(new Trigger(cell.getSender(lastExecutor)));
         }
+        List<StoredEffect> effects = List.copyOf(earlyEffects);
+        earlyEffects.clear();
+        effects.forEach(this::passEffect);
         boolean isCompleted = workflow.isCompleted();
         if (isCompleted && injections.streamStarted().allMatch(ActiveInjection::isHealed)) {
             passPoint(Point.COMPLETION, new Trigger(cell.getSender(lastExecutor)));
@@ -198,6 +204,21 @@ final class Interpreter implements CellListener, MessageInterceptor {
             waits.observeEffect();
             sinceEffect.restart();
             sinceProgress.restart();
+        }
+        passEffect(new StoredEffect(attempt, ack, new Stopwatch(cell.getRecorder())));
+    }
+
+    /** A successor can send before the previous fault is confirmed, or before its own restart is. Its ack then waits briefly. */
+    private void passEffect(StoredEffect effect) {
+        Attempt attempt = effect.attempt();
+        PendingResponse ack = effect.ack();
+        Point point = Point.atStep(
+                Point.Kind.EFFECT, attempt.step() - workflow.getDeclaration().firstStep());
+        if (injections.awaitsSuccessor(point, attempt.sender())
+                && !(isAwaited(point) && cell.isHostAvailable(attempt.sender().host()))
+                && !effect.age().hasReached(times.getSettleTime())) {
+            earlyEffects.add(effect);
+            return;
         }
         Optional<ActiveInjection> started = passAttempt(Point.Kind.EFFECT, attempt);
         if (injections.offerAck(attempt, ack)) {
@@ -311,7 +332,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     private void endIfDone(boolean isCompleted) {
         if (!injections.streamStarted().allMatch(ActiveInjection::isFinished)
-                || !workflow.listHeldGates().isEmpty()) {
+                || !workflow.listHeldGates().isEmpty()
+                || !earlyEffects.isEmpty()) {
             sinceProgress.restart();
         } else if (isCompleted || sinceProgress.hasReached(waits.getProgressTimeout())) {
             // If the other workflows occupy every worker, the tested one gets another chance without them.

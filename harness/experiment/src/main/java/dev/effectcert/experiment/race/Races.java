@@ -16,8 +16,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * The dispatches and races of one run on this agent. Thread-safe. The gateway hooks never block; methods that dispatch or run
@@ -51,25 +49,9 @@ public final class Races {
 
     /** Dispatches the first step of {@code workflow} outside any race, and returns whether {@code host} accepted it. */
     public boolean dispatchStep(int workflow, int host) throws InterruptedException {
-        return dispatchStep(workflow, host, _ -> CompletableFuture.completedFuture(true));
-    }
-
-    /**
-     * Like {@link #dispatchStep(int, int)}, but answers the claim entry only once the result of {@code onEntry} has
-     * completed. {@code onEntry} runs at most once, on an event loop.
-     */
-    public boolean dispatchStep(int workflow, int host, Function<Sender, CompletableFuture<?>> onEntry)
-            throws InterruptedException {
         int step = plan.getWorkflows().get(workflow).firstStep();
-        Racer racer = dispatches.addDispatch(
-                step,
-                host,
-                DispatchTable.NO_RACE,
-                (entered, sender) -> {
-                    var _ = onEntry.apply(sender).whenComplete((_, _) -> entered.releaseEntry());
-                },
-                () -> {});
-        return driver.sendDispatch(host, workflow, racer.getDispatchId());
+        return driver.sendDispatch(
+                host, workflow, dispatches.addUnracedDispatch(step, host, (_, release) -> release.run()));
     }
 
     /** Runs the races of {@code group} that are not under load. Returns the cause if it left some out. */

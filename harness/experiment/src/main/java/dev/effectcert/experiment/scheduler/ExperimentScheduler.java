@@ -5,8 +5,10 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,13 +57,14 @@ public final class ExperimentScheduler implements JobSource {
 
         boolean isRequired;
         int attemptCount;
+        int inapplicableCount;
         /** The agent of the running or last attempt, unless the job is queued. */
         int agent = NO_AGENT;
     }
 
     /** {@code recorder} records the plan, so that the judge sees any experiment that is missing. */
-    public ExperimentScheduler(RunDescription run, Consumer<Event> recorder) {
-        selector = new ExperimentSelector(run);
+    public ExperimentScheduler(RunDescription run, List<Scenario> scenarios, Consumer<Event> recorder) {
+        selector = new ExperimentSelector(run, scenarios);
         this.recorder = recorder;
     }
 
@@ -71,7 +74,9 @@ public final class ExperimentScheduler implements JobSource {
             recorder.accept(new TracesPlanned(bases));
         }
         bases.forEach(base -> planJob(new Job(base, true), /* isRequired= */ true));
-        planExperiments(selector.listInitialExperiments(), /* isRequired= */ true);
+        for (boolean isRequired : List.of(true, false)) {
+            planExperiments(selector.listInitialExperiments(isRequired), isRequired);
+        }
         hasPlan = true;
     }
 
@@ -155,22 +160,25 @@ public final class ExperimentScheduler implements JobSource {
         // planned.
         JobState state = states.computeIfAbsent(job, _ -> new JobState());
         unfinishedJobs.remove(job);
+        if (result.status() == Status.INAPPLICABLE) {
+            state.inapplicableCount++;
+        }
         if (result.trace() != null) {
             planFromTrace(result.trace(), state.agent);
-        } else if (state.attemptCount < getAttemptLimit(result, state.isRequired)) {
+        } else if (state.attemptCount < getAttemptLimit(result, state)) {
             retryCount++;
             queueJob(job, state);
         }
     }
 
-    private static int getAttemptLimit(JobResult result, boolean isRequired) {
+    private static int getAttemptLimit(JobResult result, JobState state) {
         if (result.job().traced()) {
             return MAX_TRACE_ATTEMPTS;
         }
-        if (!result.status().needsRetry()) {
+        if (result.status() == Status.LANDED || state.inapplicableCount >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT) {
             return 1;
         }
-        if (result.status() == Status.LAB_NOISE || result.status() == Status.UNFINISHED || isRequired) {
+        if (result.status() == Status.LAB_NOISE || result.status() == Status.UNFINISHED || state.isRequired) {
             return MAX_REQUIRED_ATTEMPTS;
         }
         // A pair whose second point does not occur after its first fault would miss it again.

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,14 +14,20 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Says which experiments a run has. Every method is a pure function. */
-record ExperimentSelector(RunDescription run) {
-    /** Lists the required experiments that need no trace. */
-    List<Experiment> listInitialExperiments() {
-        return run.replay() == null ? List.of() : List.of(run.replay());
+record ExperimentSelector(RunDescription run, List<Scenario> scenarios) {
+    /** Lists the required or the optional experiments that need no trace. */
+    List<Experiment> listInitialExperiments(boolean isRequired) {
+        if (run.replay() != null && isRequired) {
+            return List.of(run.replay());
+        }
+        return scenarios.stream()
+                .filter(scenario -> scenario.required() == isRequired)
+                .map(Scenario::experiment)
+                .toList();
     }
 
     List<Experiment> listBases() {
-        return run.replay() == null
+        return run.replay() == null && run.profile().findExperiments().isPresent()
                 ? Enumerator.listBases(run.manifest(), getSettings().pairsPerFault())
                 : List.of();
     }

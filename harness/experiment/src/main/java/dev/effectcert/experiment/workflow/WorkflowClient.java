@@ -35,13 +35,13 @@ final class WorkflowClient {
         callListener = listener;
     }
 
-    /** Returns whether a host accepted the start. A retry is no new submission, unless {@code isRepetition}. */
-    boolean sendStart(WorkflowState state, int preferredHost, boolean isRepetition) {
+    /** Returns whether a host accepted the start. A retry is no new submission. */
+    boolean sendStart(WorkflowState state, int preferredHost) {
         Optional<Host> host = findHost(state, preferredHost);
         if (host.isEmpty()) {
             return false;
         }
-        if (isRepetition || !state.submitted) {
+        if (!state.submitted) {
             context.recordEvent(
                     new WorkflowSubmitted(state.workflow.index(), host.get().getIndex()));
             state.submitted = true;

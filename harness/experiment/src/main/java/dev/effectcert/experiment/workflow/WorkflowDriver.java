@@ -7,7 +7,6 @@ import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.Workflow;
-import dev.effectcert.proxy.monitor.RequestProfile;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
@@ -24,7 +23,7 @@ public final class WorkflowDriver implements RaceDriver {
     private static final Duration MAX_LOAD_POLL_INTERVAL = Duration.ofSeconds(10);
 
     private final RunContext context;
-    private final Deployment deployment;
+
     private final Plan plan;
     private final ProgressMonitor progress;
     private final Dispatcher dispatcher;
@@ -40,7 +39,7 @@ public final class WorkflowDriver implements RaceDriver {
 
     public WorkflowDriver(RunContext context, Deployment deployment, ProgressMonitor progress, Dispatcher dispatcher) {
         this.context = context;
-        this.deployment = deployment;
+
         this.progress = progress;
         this.dispatcher = dispatcher;
         plan = context.plan();
@@ -52,11 +51,6 @@ public final class WorkflowDriver implements RaceDriver {
 
     public void setCallListener(CallListener listener) {
         client.setCallListener(listener);
-    }
-
-    /** Starts to profile the service requests of {@code host}, which is held at the gate of {@code step}. */
-    public RequestProfile startProfile(int host, int step) {
-        return deployment.getHost(host).getMonitor().startProfile(step);
     }
 
     /** Called for every ack of an engine's step, on the gateway's event loops. */
@@ -74,18 +68,13 @@ public final class WorkflowDriver implements RaceDriver {
         WorkflowState state = states.get(workflow);
 
         Deadline earliestTimeout = computeEarliestTimeout();
-        while (!state.started && !client.sendStart(state, state.workflow.host(), false)) {
+        while (!state.started && !client.sendStart(state, state.workflow.host())) {
             if (checkTimeout(state, earliestTimeout)) {
                 return false;
             }
             Waits.sleepFor(START_RETRY_DELAY);
         }
         return true;
-    }
-
-    /** Sends one start request to {@code host}, even if the workflow has started. Returns whether it was accepted. */
-    public boolean submitWorkflow(int workflow, int host) {
-        return client.sendStart(states.get(workflow), host, true);
     }
 
     @Override
@@ -129,7 +118,7 @@ public final class WorkflowDriver implements RaceDriver {
     }
 
     /** Polls the status with exponential backoff, and returns whether it showed completion within {@code timeout}. */
-    public boolean pollCompletion(int workflow, int preferredHost, Duration timeout) {
+    private boolean pollCompletion(int workflow, int preferredHost, Duration timeout) {
         WorkflowState state = states.get(workflow);
         Deadline deadline = Deadline.fromTimeout(timeout);
         boolean isLoad = state.workflow.purpose() == PlannedWorkflow.Purpose.LOAD;

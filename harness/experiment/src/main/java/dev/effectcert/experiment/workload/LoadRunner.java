@@ -115,17 +115,16 @@ public final class LoadRunner {
 
     private void armFaults() {
         for (Fault fault : context.listOwnFaults()) {
-            if (context.plan().getWorkflowOfStep(fault.step()).purpose() == Purpose.LOAD) {
-                Breakpoint anchor = components.breakpoints().addBreakpoint(fault.anchor(), fault.step());
-                anchors.add(anchor);
-                faultTasks.add(context.tasks().forkTask(() -> runFault(fault, anchor)));
-            }
+
+            Breakpoint anchor = components.breakpoints().addBreakpoint(fault.anchor(), fault.step());
+            anchors.add(anchor);
+            faultTasks.add(context.tasks().forkTask(() -> runFault(fault, anchor)));
         }
     }
 
     private void runFault(Fault fault, Breakpoint anchor) {
         Optional<ActiveFault> active =
-                anchor.awaitHit().flatMap(_ -> components.faults().injectFault(fault, anchor));
+                anchor.awaitHit().flatMap(executor -> components.faults().injectFault(fault, anchor, executor));
         anchor.releaseRequest();
         if (active.isPresent()) {
             Waits.sleepFor(Duration.ofMillis(fault.holdMs()));

@@ -8,7 +8,7 @@ import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.workflow.ProgressMonitor;
 import dev.effectcert.experiment.workflow.WorkflowDriver;
 
-/** The parts with which scenarios and the load act on the engine. */
+/** The parts with which the races and the load act on the engine. */
 public record RunComponents(
         RunContext context,
         WorkflowDriver workflows,

@@ -10,7 +10,12 @@ import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.supervisor.engine.EngineCommand;
+import dev.effectcert.supervisor.engine.Incarnation;
+import dev.effectcert.supervisor.engine.Supervisor;
+import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,16 +66,46 @@ class ActiveFaultTest {
 
     @Test
     void shouldEndAPartitionBeforeItsHostsAreChecked() {
-        ActiveFault fault = startOnTwoHosts(Fault.Kind.PARTITION);
-        firstHost.complete(true);
-        List<Event> eventsAtReversal = new ArrayList<>();
+        try (CheckedHost host = new CheckedHost()) {
+            ActiveFault fault = startOnTwoHosts(Fault.Kind.PARTITION, host);
+            firstHost.complete(true);
 
-        fault.healFault(() -> eventsAtReversal.addAll(recorder.events));
+            fault.healFault();
 
-        assertThat(eventsAtReversal).endsWith(new FaultHealed(0)).isEqualTo(recorder.events);
+            assertThat(host.eventsAtCheck).endsWith(new FaultHealed(0)).isEqualTo(recorder.events);
+        }
     }
 
-    private ActiveFault startOnTwoHosts(Fault.Kind kind) {
+    private final class CheckedHost extends Supervisor {
+        final List<Event> eventsAtCheck = new ArrayList<>();
+
+        CheckedHost() {
+            super(null, tasks, Duration.ZERO);
+        }
+
+        @Override
+        public void restoreReadiness() {
+            eventsAtCheck.addAll(recorder.events);
+        }
+
+        @Override
+        protected EngineCommand prepareStart(int incarnation) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        protected boolean checkReadiness(Deadline deadline) {
+            return true;
+        }
+
+        @Override
+        protected void onReady(Incarnation incarnation) {}
+
+        @Override
+        protected void onExit(int incarnation, int exitCode, boolean requested) {}
+    }
+
+    private ActiveFault startOnTwoHosts(Fault.Kind kind, Supervisor... targets) {
         Fault fault =
                 new Fault(0, kind, Fault.Anchor.WORKFLOW_STARTED, Fault.Role.HOST_SET, 0, 0, List.of(0, 1), null, 0);
         FaultLog log = new FaultLog(recorder, List.of(fault));
@@ -78,6 +113,6 @@ class ActiveFaultTest {
         List<AppliedFault> appliedFaults = Stream.of(firstHost, new CompletableFuture<Boolean>())
                 .map(confirmation -> new AppliedFault(confirmation, () -> confirmation.complete(false)))
                 .toList();
-        return new ActiveFault(fault, List.of(), appliedFaults, /* wasAnchorHeld= */ true, log, tasks);
+        return new ActiveFault(fault, List.of(targets), appliedFaults, /* wasAnchorHeld= */ true, log, tasks);
     }
 }

@@ -9,7 +9,6 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.Fault;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BreakpointsTest {
@@ -76,28 +75,6 @@ class BreakpointsTest {
     }
 
     @Test
-    void shouldHoldOwnerAndSuccessorSeparatelyWithTheirRetries() {
-        Sender restartedOwner = new Sender(OWNER.host(), 2);
-        Breakpoint successorGate = breakpoints.addSuccessorBreakpoint(Fault.Anchor.AFTER_CLAIM, 7);
-        Breakpoint ownerGate = breakpoints.addBreakpoint(Fault.Anchor.AFTER_CLAIM, 7);
-        var ownerRequests = List.of(enterGate(OWNER, "a"), enterGate(OWNER, "a"));
-        var successorRequests = List.of(enterGate(restartedOwner, "b"), enterGate(restartedOwner, "b"));
-
-        assertThat(enterGate(RIVAL, "c").responseCount).isOne();
-        assertThat(ownerGate.getSender()).isEqualTo(OWNER);
-        assertThat(successorGate.getSender()).isEqualTo(restartedOwner);
-        assertThat(ownerRequests).allMatch(request -> request.responseCount == 0);
-
-        ownerGate.releaseRequest();
-        assertThat(ownerRequests).allMatch(request -> request.responseCount == 1);
-        assertThat(enterGate(OWNER, "a").responseCount).isOne();
-        assertThat(successorRequests).allMatch(request -> request.responseCount == 0);
-
-        successorGate.releaseRequest();
-        assertThat(successorRequests).allMatch(request -> request.responseCount == 1);
-    }
-
-    @Test
     void shouldHoldRetriesOfAStoredEffectAfterTheFirstAttemptTimedOut() {
         Breakpoint delivery = breakpoints.addBreakpoint(Fault.Anchor.EFFECT_STORED, 7);
         storeAttempt(OWNER).isOpen = false;
@@ -110,15 +87,6 @@ class BreakpointsTest {
 
         delivery.releaseRequest();
         assertThat(retry.responseCount).isOne();
-    }
-
-    @Test
-    void shouldAcknowledgeRetriesAtASingleAttemptBreakpoint() {
-        breakpoints.addSingleAttemptBreakpoint(7);
-        breakpoints.addBreakpoint(Fault.Anchor.EFFECT_STORED, 7);
-
-        assertThat(storeAttempt(OWNER).responseCount).isZero();
-        assertThat(storeAttempt(OWNER).responseCount).isOne();
     }
 
     private FakeResponse storeAttempt(Sender sender) {

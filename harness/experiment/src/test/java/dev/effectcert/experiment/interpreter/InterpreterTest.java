@@ -300,4 +300,19 @@ class InterpreterTest {
         cell.advanceClock(10);
         assertThat(ack.state).isEqualTo("sent");
     }
+
+    @Test
+    void shouldHoldAckOfSuccessorUntilPreviousFaultIsConfirmed() {
+        Injection crash = new Injection(EFFECT, ActionKind.CRASH_HOST, Release.COMPLETION);
+        FakeCell cell = new FakeCell(crash, crash);
+        cell.faultApplication = new CompletableFuture<>();
+        cell.storeEffect(0, 0);
+        FakeCell.Response ack = cell.storeEffect(1, 0);
+
+        cell.advanceClock(100);
+        assertThat(ack.state).isEqualTo("held");
+        cell.faultApplication.complete(true);
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("crash 0", "crash 1");
+    }
 }

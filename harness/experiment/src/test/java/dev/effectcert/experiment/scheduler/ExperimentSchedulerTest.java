@@ -11,6 +11,8 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.experiment.ScenarioCatalog;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
@@ -56,8 +58,13 @@ class ExperimentSchedulerTest {
         long sequence;
 
         ScriptedRun(Profile profile, @Nullable Experiment replay) {
+            this(profile, replay, List.of());
+        }
+
+        ScriptedRun(Profile profile, @Nullable Experiment replay, List<Scenario> scenarios) {
             scheduler = new ExperimentScheduler(
                     new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 3, 1, 1, replay, null),
+                    scenarios,
                     event -> {
                         if (event instanceof ExperimentsPlanned planned) {
                             planned.experiments()
@@ -125,6 +132,17 @@ class ExperimentSchedulerTest {
     }
 
     @Test
+    void shouldRunScenariosInEveryProfileAndTraceOnlyForExperiments() {
+        List<Scenario> scenarios = ScenarioCatalog.listScenarios(MANIFEST, 2);
+        List<Experiment> expected = scenarios.stream().map(Scenario::experiment).toList();
+        ScriptedRun quick = new ScriptedRun(Profiles.load(Profiles.QUICK), null, scenarios);
+
+        assertThat(quick.finishRun(0, 1)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(quick.tracedBases).isEmpty();
+        assertThat(new ScriptedRun(THOROUGH, null, scenarios).finishRun(0)).containsAll(expected);
+    }
+
+    @Test
     void shouldRunEveryFaultAtPointThatOnlyOneAgentWouldTrace() {
         run.pointsOfAgent = agent -> List.of(new Point(Point.Kind.REPLY, 0, "CLAIM " + agent, Point.Filter.ANY));
         run.advanceAgent(2, List.of());
@@ -139,7 +157,7 @@ class ExperimentSchedulerTest {
     @ParameterizedTest
     @CsvSource({
         "LANDED, 1, 1",
-        "INAPPLICABLE, 1, 1",
+        "INAPPLICABLE, 2, 2",
         "POINT_NOT_REACHED, 6, 1",
         "LAB_NOISE, 6, 6",
         "ENGINE_NOISE, 6, 2",

@@ -10,7 +10,7 @@ import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
-import dev.effectcert.plan.migration.Version1Migration;
+import dev.effectcert.plan.legacy.Version1Migration;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import java.io.IOException;

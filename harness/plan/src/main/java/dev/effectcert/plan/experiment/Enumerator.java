@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 public final class Enumerator {
     private static final WorkflowShape TWO_STEPS = WorkflowShape.TWO_STEPS;
     private static final WorkflowShape THREE_STEPS = new WorkflowShape(3, false, 1, 2, 64);
-    private static final WorkflowShape BRANCHES = new WorkflowShape(4, true, 1, 3, 0);
+    static final WorkflowShape BRANCHES = new WorkflowShape(4, true, 1, 3, 0);
     private static final WorkflowShape THOUSAND_STEPS = new WorkflowShape(1000, false, 997, 998, 0);
     private static final Point FIRST_GATE = Point.atStep(Kind.GATE, 0);
     private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);

@@ -6,19 +6,35 @@ import dev.effectcert.protocol.manifest.Capability;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** One workflow and the faults that it meets, in order. It runs on any cell of its engine, without a trace. */
-public record Experiment(WorkflowShape workflow, Precondition precondition, List<Injection> injections) {
+/** One workflow and the faults that it meets, in order. It runs on any cell of its engine, without a trace.
+ *
+ * @param repetition tells the further runs of an experiment apart, from 1; null for the first
+ */
+public record Experiment(
+        WorkflowShape workflow,
+        Precondition precondition,
+        List<Injection> injections,
+        @Nullable Integer repetition) {
     private static final int ID_LENGTH = 12;
 
     public Experiment {
         injections = List.copyOf(injections);
     }
 
+    public Experiment(WorkflowShape workflow, Precondition precondition, List<Injection> injections) {
+        this(workflow, precondition, injections, null);
+    }
+
     /** Returns a digest of the content, so equal experiments have equal ids in every run. */
     public String computeId() {
         String digest = Sha256.digestBytes(Json.encode(this));
         return digest.substring(digest.length() - ID_LENGTH);
+    }
+
+    Experiment withRepetition(int number) {
+        return new Experiment(workflow, precondition, injections, number == 0 ? null : number);
     }
 
     public Experiment withInjections(List<Injection> otherInjections) {

@@ -10,8 +10,10 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -33,18 +35,27 @@ class EnumeratorTest {
     @Test
     void shouldRequireEveryActionAndPreconditionUnderDistinctIds() {
         List<Experiment> experiments = Enumerator.listRequired(MANIFEST, TRACE);
+        List<Experiment> withScenarios = Stream.concat(
+                        experiments.stream(),
+                        ScenarioCatalog.listScenarios(MANIFEST, 1).stream().map(Scenario::experiment))
+                .toList();
 
-        assertThat(experiments)
+        assertThat(withScenarios)
                 .flatMap(Experiment::injections)
                 .map(Injection::action)
-                .contains(ActionKind.CRASH_HOST, ActionKind.DELAY_MESSAGE);
+                .containsAll(EnumSet.complementOf(EnumSet.of(
+                        ActionKind.CRASH_ALL_HOSTS,
+                        ActionKind.SEND_SIGNAL,
+                        ActionKind.FAIL_BODY,
+                        ActionKind.SKEW_CLOCK_AHEAD,
+                        ActionKind.SKEW_CLOCK_BEHIND,
+                        ActionKind.JUMP_WALL_CLOCKS,
+                        ActionKind.JUMP_ALL_CLOCKS)));
         assertThat(experiments)
                 .flatMap(Experiment::injections)
                 .map(Injection::point)
                 .containsAll(POINTS);
-        assertThat(experiments)
-                .map(Experiment::precondition)
-                .contains(Precondition.NONE, Precondition.SETTLED_STEP, Precondition.SECOND_WORKFLOW);
+        assertThat(withScenarios).map(Experiment::precondition).contains(Precondition.values());
         assertThat(experiments).map(Experiment::computeId).doesNotHaveDuplicates();
     }
 
@@ -150,7 +161,7 @@ class EnumeratorTest {
                 null,
                 Guarantee.EFFECTIVELY_ONCE,
                 List.of("."),
-                List.of(Capability.PARALLEL_BRANCHES),
+                List.of(Capability.PARALLEL_BRANCHES, Capability.PEER_LINKS),
                 new Timings(takeoverTimeout, timeout, Duration.ofSeconds(1), timeout, null),
                 new HostSpec(List.of("host"), Map.of(), 2, timeout),
                 List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), true, timeout)));

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -34,13 +35,20 @@ public final class CellChecker {
     private final CellEvidence cell;
     private final RunHistory history;
     private final EffectCounter effects;
+
+    private final RecoveryTallies tallies;
     private final MissingEffectClassifier missingEffects;
     private final Map<Requirement, Checker> checkers = new EnumMap<>(Requirement.class);
+
+    /** These assume that nothing else has disturbed an owner at its gate, which another experiment may have. */
+    private final Map<Requirement, Checker> scenarioCheckers = new EnumMap<>(Requirement.class);
 
     public CellChecker(CellEvidence cell) {
         this.cell = cell;
         history = RunHistory.scanEvidence(cell, cell.getPlan());
         effects = new EffectCounter(history);
+
+        tallies = new RecoveryTallies(history);
         List<Finding> quietViolations = listQuietViolations(history);
         missingEffects = new MissingEffectClassifier(history, quietViolations.isEmpty());
         checkers.put(
@@ -53,6 +61,9 @@ public final class CellChecker {
         checkers.put(Requirement.NO_LOST_EFFECT, new NoLostEffectChecker(history, missingEffects));
         checkers.put(Requirement.CRASH_RECOVERY, new SurvivorChecker(history));
         checkers.put(Requirement.BOUNDED_REDELIVERY, new BoundedRedeliveryChecker(history, effects, quietViolations));
+        scenarioCheckers.put(Requirement.CRASH_RECOVERY, new TakeoverChecker(history));
+        scenarioCheckers.put(Requirement.PAUSE_RECOVERY, new OwnershipKindChecker(history, tallies.getFaults()));
+        scenarioCheckers.put(Requirement.PARALLEL_BRANCHES, tallies.getBranches());
     }
 
     /** Only a cell that was given work can send anything. */
@@ -75,11 +86,12 @@ public final class CellChecker {
     }
 
     /** Passes every finding to {@code listener}, with the cell's own indexes. */
-    public void runCheckers(FindingListener listener) {
+    public void runCheckers(IntPredicate isScenarioStep, FindingListener listener) {
         int stepCount = history.plan().getStepCount();
         List<StepRecords> steps = new ArrayList<>();
         new StepReader(cell, history, IntStream.range(0, stepCount), Integer.MAX_VALUE)
                 .readSteps(stepCount, Function.identity(), steps::add);
+
         RepeatClassifier repeats = new RepeatClassifier(history);
         for (StepRecords step : steps) {
             effects.addStep(step);
@@ -88,8 +100,17 @@ public final class CellChecker {
             repeat.ifPresent(createConsumer(Requirement.SINGLE_EFFECT, listener));
             checkers.forEach(
                     (requirement, checker) -> checker.checkStep(step, repeat, createConsumer(requirement, listener)));
+            if (isScenarioStep.test(step.getStep())) {
+                tallies.addStep(step);
+                scenarioCheckers.forEach((requirement, checker) ->
+                        checker.checkStep(step, repeat, createConsumer(requirement, listener)));
+            }
         }
         checkers.forEach((requirement, checker) -> checker.checkRun(createConsumer(requirement, listener)));
+    }
+
+    public RecoveryTallies getTallies() {
+        return tallies;
     }
 
     public long countAbandonedSteps() {

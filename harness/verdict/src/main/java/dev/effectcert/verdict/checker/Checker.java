@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 interface Checker {
     /**
      * Receives, in ascending order, each engine step that has anything but a single attempt with ids of its own, and
-     * each step of a fault, a control workflow or a branched workflow.
+     * each step of a fault, a control workflow or a scenario.
      *
      * @param repeat the classification of the step's repeat, if it has one
      */

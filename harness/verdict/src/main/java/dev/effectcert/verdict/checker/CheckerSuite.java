@@ -48,8 +48,8 @@ public final class CheckerSuite {
     private final ResultTable results;
     private final ControlCounter controls;
     private final EffectCounter effects;
+    private final RecoveryTallies tallies;
     private final FaultCounter faults;
-    private final ScenarioCounter scenarios;
     private final RaceProvenChecker races;
     private final List<Finding> quietViolations;
     private final MissingEffectClassifier missingEffects;
@@ -62,8 +62,8 @@ public final class CheckerSuite {
         plan = history.plan();
         controls = new ControlCounter(history);
         effects = new EffectCounter(history);
-        faults = new FaultCounter(history);
-        scenarios = new ScenarioCounter(history);
+        tallies = new RecoveryTallies(history);
+        faults = tallies.getFaults();
         races = new RaceProvenChecker(history);
         quietViolations = new QuietWindow(history).listViolations();
         missingEffects = new MissingEffectClassifier(history, quietViolations.isEmpty());
@@ -76,9 +76,10 @@ public final class CheckerSuite {
         harnessSteps.andNot(engineSteps);
         engineSteps.or(missingEffects.getRequiredSteps());
         plan.getFaults().forEach(fault -> engineSteps.set(fault.step()));
-        scenarios.getRequiredSteps().forEach(engineSteps::set);
+
         plan.getWorkflows().stream()
-                .filter(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL || workflow.branched())
+                .filter(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL
+                        || workflow.purpose() == PlannedWorkflow.Purpose.SCENARIO)
                 .flatMapToInt(RunHistory::streamSteps)
                 .forEach(engineSteps::set);
 
@@ -111,6 +112,7 @@ public final class CheckerSuite {
         // If this fails, the main deployment can still prove a violation.
         results.runCheck(Requirement.SINGLE_EFFECT, findings -> {
             cells = ExperimentJudge.judgeCells(source);
+            cells.tallies().forEach(tallies::addCell);
             cells.findUnjudgedAttempt(history.log().listEvents(InCell.class)).ifPresent(findings);
         });
         Predicate<Finding> isValid = createQuietFilter();
@@ -145,13 +147,13 @@ public final class CheckerSuite {
         checkers.put(Requirement.DELIVERY_WORKS, new DeliveryWorksChecker(history, effects, missingEffects));
         checkers.put(Requirement.RACE_PROVEN, races);
         checkers.put(Requirement.EXCLUSIVE_CLAIM, new ExclusiveClaimChecker(plan, races, raceControl));
-        checkers.put(Requirement.SINGLE_EFFECT, new SingleEffectChecker(effects, scenarios));
+        checkers.put(Requirement.SINGLE_EFFECT, new SingleEffectChecker(effects, new ScenarioCounter(history, cells)));
         checkers.put(Requirement.STABLE_IDENTITY, new StableIdentityChecker(effects));
         checkers.put(Requirement.NO_LOST_EFFECT, new NoLostEffectChecker(history, missingEffects));
         checkers.put(Requirement.CRASH_RECOVERY, new RecoveryChecker(Fault.Kind.CRASH, minimumHits, faults));
         checkers.put(Requirement.PAUSE_RECOVERY, new RecoveryChecker(Fault.Kind.PAUSE, minimumHits, faults));
         checkers.put(Requirement.PARTITION_RECOVERY, new RecoveryChecker(Fault.Kind.PARTITION, minimumHits, faults));
-        checkers.put(Requirement.PARALLEL_BRANCHES, new ParallelBranchesChecker(history));
+        checkers.put(Requirement.PARALLEL_BRANCHES, tallies.getBranches());
         checkers.put(
                 Requirement.BOUNDED_REDELIVERY,
                 new BoundedRedeliveryChecker(
@@ -159,7 +161,7 @@ public final class CheckerSuite {
                         effects,
                         quietViolations.stream().filter(createQuietFilter()).toList()));
         checkers.merge(Requirement.DELIVERY_WORKS, new GateChecker(history), CompositeChecker::new);
-        checkers.merge(Requirement.SINGLE_EFFECT, new StepTimeoutChecker(history), CompositeChecker::new);
+        checkers.merge(Requirement.SINGLE_EFFECT, tallies.getStepTimeouts(), CompositeChecker::new);
         checkers.merge(Requirement.STABLE_IDENTITY, new ExecutionIdChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.CRASH_RECOVERY, new TakeoverChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.CRASH_RECOVERY, new SurvivorChecker(history), CompositeChecker::new);
@@ -169,9 +171,9 @@ public final class CheckerSuite {
 
     private void checkStep(StepRecords step, Optional<Finding> repeat, Map<Requirement, Checker> checkers) {
         effects.addStep(step);
-        faults.addStep(step);
+        tallies.addStep(step);
         missingEffects.addStep(step);
-        scenarios.addStep(step);
+
         checkers.forEach((requirement, checker) ->
                 results.runCheck(requirement, findings -> checker.checkStep(step, repeat, findings)));
     }
@@ -210,7 +212,7 @@ public final class CheckerSuite {
         FindingCollector repeats = results.getRow(Requirement.SINGLE_EFFECT);
         return new Coverage(
                 races.getProvenByWidth(),
-                scenarios.countScenarios(),
+                new ScenarioCounter(history, cells).countScenarios(),
                 Stream.of(Fault.Kind.values()).map(faults::countFaults).toList(),
                 controls.countControls(),
                 effects.getRetryCount(),

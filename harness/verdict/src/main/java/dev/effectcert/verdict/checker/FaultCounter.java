@@ -20,25 +20,35 @@ import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the faults that hit a step in flight, and those that the engine recovered. The judging thread owns it. */
 final class FaultCounter {
-    /** A fault that provably landed on a step in flight. */
-    record Hit(Fault fault, RecordId landing, boolean recovered) {}
+    /** A fault that provably landed on a step in flight. {@code cell} is null in the main deployment. */
+    record Hit(Fault fault, @Nullable Integer cell, RecordId landing, boolean recovered) {}
 
     private final RunHistory history;
     private final Map<Integer, List<Fault>> faultsByStep;
+    private final List<Fault.Kind> plannedKinds = new ArrayList<>();
+    private final List<Fault.Kind> landedKinds = new ArrayList<>();
     private final List<Hit> hits = new ArrayList<>();
 
     FaultCounter(RunHistory history) {
         this.history = history;
         faultsByStep = history.plan().getFaults().stream()
-                .filter(fault -> fault.role() == Fault.Role.EXECUTOR)
+                .filter(fault -> !isUnusedSpare(fault))
                 .collect(Collectors.groupingBy(Fault::step));
+    }
+
+    void addCell(int cell, FaultCounter counter) {
+        plannedKinds.addAll(counter.plannedKinds);
+        landedKinds.addAll(counter.landedKinds);
+        counter.hits.forEach(hit -> hits.add(new Hit(hit.fault(), cell, hit.landing(), hit.recovered())));
     }
 
     void addStep(StepRecords step) {
@@ -47,11 +57,16 @@ final class FaultCounter {
                     history.log().findFaultEvent(fault, FaultStarted.class).orElse(null);
             Recorded<FaultLanded> landing =
                     history.log().findFaultEvent(fault, FaultLanded.class).orElse(null);
+            plannedKinds.add(fault.kind());
+            if (landing != null) {
+                landedKinds.add(fault.kind());
+            }
             if (start != null
                     && landing != null
+                    && fault.role() == Fault.Role.EXECUTOR
                     && isAnchored(fault, start, step)
                     && (landing.event().anchorHeld() || !fault.kind().interruptsExecutor())) {
-                hits.add(new Hit(fault, landing.id(), isRecovered(fault, start, step)));
+                hits.add(new Hit(fault, null, landing.id(), isRecovered(fault, start, step)));
             }
         }
     }
@@ -116,14 +131,8 @@ final class FaultCounter {
     }
 
     Coverage.FaultCounts countFaults(Fault.Kind kind) {
-        List<Fault> planned = history.plan().getFaults().stream()
-                .filter(fault -> fault.kind() == kind && !isUnusedSpare(fault))
-                .toList();
-        long landedCount = planned.stream()
-                .filter(fault ->
-                        history.log().findFaultEvent(fault, FaultLanded.class).isPresent())
-                .count();
-        return new Coverage.FaultCounts(kind, planned.size(), (int) landedCount, (int)
-                listHits(kind).stream().filter(Hit::recovered).count());
+        return new Coverage.FaultCounts(
+                kind, Collections.frequency(plannedKinds, kind), Collections.frequency(landedKinds, kind), (int)
+                        listHits(kind).stream().filter(Hit::recovered).count());
     }
 }

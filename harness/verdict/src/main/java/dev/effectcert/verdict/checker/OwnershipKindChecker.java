@@ -6,7 +6,6 @@ import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
@@ -34,12 +33,14 @@ final class OwnershipKindChecker implements Checker {
         this.faults = faults;
         clocks = history.clocks();
         manifest = history.run().manifest();
-        for (Scenario scenario : history.plan().getScenariosAndSpares()) {
-            Fault fault = scenario.fault();
-            if (fault != null && fault.kind() == Fault.Kind.PAUSE && fault.anchor() == Fault.Anchor.AFTER_CLAIM) {
-                pausesByStep.put(fault.step(), fault);
-            }
-        }
+        history.plan().getFaults().stream()
+                .filter(OwnershipKindChecker::isStagedPause)
+                .forEach(fault -> pausesByStep.put(fault.step(), fault));
+    }
+
+    /** A pause of the load may end before a lease does. */
+    private static boolean isStagedPause(Fault fault) {
+        return fault.kind() == Fault.Kind.PAUSE && fault.anchor() == Fault.Anchor.AFTER_CLAIM && fault.holdMs() == 0;
     }
 
     @Override
@@ -94,7 +95,7 @@ final class OwnershipKindChecker implements Checker {
             return;
         }
         List<FaultCounter.Hit> pauses = faults.listHits(Fault.Kind.PAUSE).stream()
-                .filter(hit -> pausesByStep.containsKey(hit.fault().step()))
+                .filter(hit -> isStagedPause(hit.fault()))
                 .toList();
         if (!pauses.isEmpty()
                 && pauses.stream().noneMatch(FaultCounter.Hit::recovered)

@@ -1,51 +1,55 @@
 package dev.effectcert.verdict.checker;
 
+import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
-import dev.effectcert.plan.Scenario;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Checks {@code parallel-branches}. */
 final class ParallelBranchesChecker implements Checker {
-    private final RunHistory history;
-    private final Set<Integer> gatedBranches;
-    /** Maps the sibling of each gated branch, which is the next step, to the opening of that gate. */
-    private final SortedMap<Integer, Recorded<GateOpened>> openingsBySibling = new TreeMap<>();
+    private static final int FIRST_BRANCH = 1;
+    private static final int SECOND_BRANCH = 2;
 
+    private final RunHistory history;
+    private final List<RecordId> openings = new ArrayList<>();
+    private Optional<Recorded<GateOpened>> firstBranchOpening = Optional.empty();
     private boolean hasConcurrentBranches;
 
     ParallelBranchesChecker(RunHistory history) {
         this.history = history;
-        gatedBranches = history.plan().getScenariosAndSpares().stream()
-                .filter(scenario -> scenario.kind() == Scenario.Kind.PARALLEL_BRANCHES)
-                .map(Scenario::step)
-                .collect(Collectors.toSet());
+    }
+
+    void addCell(ParallelBranchesChecker checker) {
+        openings.addAll(checker.openings);
+        hasConcurrentBranches |= checker.hasConcurrentBranches;
+    }
+
+    /** Receives, in ascending order, the steps of the scenarios that have no fault. */
+    void addStep(StepRecords step) {
+        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
+        int index = step.getStep() - workflow.firstStep();
+        if (workflow.branched() && index == FIRST_BRANCH) {
+            firstBranchOpening = step.listEvents(GateOpened.class).stream().findFirst();
+            firstBranchOpening.ifPresent(opening -> openings.add(opening.id()));
+        } else if (workflow.branched() && index == SECOND_BRANCH) {
+            hasConcurrentBranches |= firstBranchOpening.stream()
+                    .anyMatch(opening -> step.getAttempts().stream()
+                            .anyMatch(attempt -> history.clocks().isBefore(attempt, opening)));
+        }
     }
 
     @Override
     public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
-        if (!history.plan().getWorkflowOfStep(step.getStep()).branched()) {
-            return;
-        }
-        repeat.filter(finding -> !finding.reason().isPermittedRepeat()).ifPresent(findings);
-        if (gatedBranches.contains(step.getStep())) {
-            step.listEvents(GateOpened.class)
-                    .forEach(opening -> openingsBySibling.putIfAbsent(step.getStep() + 1, opening));
-        }
-        Recorded<GateOpened> opening = openingsBySibling.get(step.getStep());
-        if (opening != null
-                && step.getAttempts().stream()
-                        .anyMatch(attempt -> history.clocks().isBefore(attempt, opening))) {
-            hasConcurrentBranches = true;
+        if (history.plan().getWorkflowOfStep(step.getStep()).branched()) {
+            repeat.filter(finding -> !finding.reason().isPermittedRepeat()).ifPresent(findings);
         }
     }
 
@@ -56,8 +60,8 @@ final class ParallelBranchesChecker implements Checker {
                     Reason.BRANCHES_NOT_CONCURRENT,
                     null,
                     "%s branches were held at the gate, and no sibling delivered before the gate opened."
-                            .formatted(openingsBySibling.size()),
-                    openingsBySibling.values().stream().map(Recorded::id).toList()));
+                            .formatted(openings.size()),
+                    openings));
         }
     }
 }

@@ -28,11 +28,12 @@ record RecoveryChecker(Fault.Kind kind, int minimumHits, FaultCounter faults) im
         }
         for (FaultCounter.Hit hit : hits) {
             if (!hit.recovered()) {
-                findings.accept(Finding.createForStep(
+                Finding finding = Finding.createForStep(
                         Reason.RECOVERY_NOT_OBSERVED,
                         hit.fault().step(),
                         "was hit by a " + name + ", and was not seen to be recovered as the manifest declares",
-                        List.of(hit.landing())));
+                        List.of(hit.landing()));
+                findings.accept(hit.cell() == null ? finding : finding.withCell(hit.cell(), null));
             }
         }
     }

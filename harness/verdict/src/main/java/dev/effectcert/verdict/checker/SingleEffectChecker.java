@@ -15,6 +15,6 @@ record SingleEffectChecker(EffectCounter effects, ScenarioCounter scenarios) imp
     @Override
     public void checkRun(Consumer<Finding> findings) {
         effects.requireEffects(findings);
-        scenarios.requireStagedScenarios(findings);
+        scenarios.requirePairScenarios(findings);
     }
 }

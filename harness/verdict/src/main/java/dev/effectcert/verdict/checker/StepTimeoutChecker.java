@@ -2,8 +2,6 @@ package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
-import dev.effectcert.plan.Scenario;
-import dev.effectcert.plan.ScenarioHold;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Finding;
@@ -15,35 +13,31 @@ import dev.effectcert.verdict.text.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Finds a declared {@code stepTimeout} that never expires, which would excuse the repeats of other defects. */
 final class StepTimeoutChecker implements Checker {
     private final RunHistory history;
     private final Manifest manifest;
-    private final Set<Integer> slowSteps;
+
     private final List<Finding> unexpiredSteps = new ArrayList<>();
     private boolean hasExpiry;
 
     StepTimeoutChecker(RunHistory history) {
         this.history = history;
         manifest = history.run().manifest();
-        slowSteps = history.plan().getScenariosAndSpares().stream()
-                .filter(scenario -> scenario.kind() == Scenario.Kind.SLOW_STEP)
-                .map(Scenario::step)
-                .collect(Collectors.toSet());
     }
 
-    @Override
-    public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
+    void addCell(int cell, StepTimeoutChecker checker) {
+        hasExpiry |= checker.hasExpiry;
+        checker.unexpiredSteps.forEach(finding -> unexpiredSteps.add(finding.withCell(cell, null)));
+    }
+
+    /** Receives the steps of the scenarios that have no fault. */
+    void addStep(StepRecords step) {
         Duration stepTimeout = manifest.timings().stepTimeout();
         // Under exactly-once an expiry excuses nothing.
-        if (stepTimeout == null
-                || manifest.guarantee() == Guarantee.EXACTLY_ONCE
-                || !slowSteps.contains(step.getStep())) {
+        if (stepTimeout == null || manifest.guarantee() == Guarantee.EXACTLY_ONCE) {
             return;
         }
         List<Recorded<GateEntered>> entries = step.listEvents(GateEntered.class);
@@ -60,10 +54,7 @@ final class StepTimeoutChecker implements Checker {
                 .minNs();
         // The engine may delay the next run after the expiry, but not beyond the scenario's whole hold.
         if (stepTimeout.compareTo(manifest.timings().recoveryDeadline()) <= 0
-                && heldNs
-                        >= ScenarioHold.createForLiveOwner(manifest.timings())
-                                .duration()
-                                .toNanos()) {
+                && heldNs >= history.plan().getLiveOwnerHold().toNanos()) {
             unexpiredSteps.add(Finding.createForStep(
                     Reason.STEP_TIMEOUT_NOT_OBSERVED,
                     step.getStep(),

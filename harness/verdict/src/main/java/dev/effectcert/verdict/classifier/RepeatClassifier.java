@@ -3,7 +3,6 @@ package dev.effectcert.verdict.classifier;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
-import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
@@ -23,12 +22,8 @@ import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Decides whether a step's repeats are forbidden, unjustified, explained or undetermined. Thread-safe. */
 public final class RepeatClassifier {
@@ -37,20 +32,14 @@ public final class RepeatClassifier {
     private final RunHistory history;
     private final EngineTimeouts timeouts;
     private final EngineTraits traits;
-    private final Map<Integer, String> scenarioNamesByStep = new HashMap<>();
 
     public RepeatClassifier(RunHistory history) {
+
         this.history = history;
         timeouts = EngineTimeouts.fromPlan(history.plan());
         traits = history.run().manifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
                 ? EngineTraits.fromHistory(history)
                 : new EngineTraits(false, false, false);
-        Set<Integer> endedScenarios = history.log().listEvents(ScenarioEnded.class).stream()
-                .map(end -> end.event().scenario())
-                .collect(Collectors.toSet());
-        history.plan().getScenariosAndSpares().stream()
-                .filter(scenario -> endedScenarios.contains(scenario.id()))
-                .forEach(scenario -> scenarioNamesByStep.putIfAbsent(scenario.step(), scenario.name()));
     }
 
     /** Returns the one finding about the repeats of {@code step}, if it has any. */
@@ -88,12 +77,11 @@ public final class RepeatClassifier {
     private Finding describeExplained(StepRecords step, Match match) {
         boolean isAvoidable =
                 match.losses().stream().anyMatch(loss -> loss.type().isAvoidable());
-        String scenario = scenarioNamesByStep.get(step.getStep());
+
         return createFinding(
                 step,
                 isAvoidable ? Reason.AVOIDABLE_REPEAT : Reason.EXPLAINED_REPEAT,
-                (scenario == null ? "" : "in scenario " + scenario + ", ") + "because "
-                        + match.formatDescription(Certainty.PROVEN),
+                "because " + match.formatDescription(Certainty.PROVEN),
                 match.listRecords());
     }
 

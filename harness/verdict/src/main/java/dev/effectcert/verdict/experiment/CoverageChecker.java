@@ -11,7 +11,9 @@ import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
@@ -35,12 +37,14 @@ import java.util.stream.Collectors;
 /** Checks that every workflow was traced and that every required experiment landed. */
 final class CoverageChecker {
     private final RunDescription run;
+    private final Plan runPlan;
     private final int cellCount;
     private final Map<Class<?>, List<EvidenceRecord>> recordsByType;
     private final List<Recorded<AgentDropped>> drops;
 
-    CoverageChecker(RunDescription run, List<CellEvidence> cells) {
+    CoverageChecker(RunDescription run, Plan runPlan, List<CellEvidence> cells) {
         this.run = run;
+        this.runPlan = runPlan;
         cellCount = cells.size();
         recordsByType = cells.stream()
                 .flatMap(cell -> cell.getRecords().stream())
@@ -62,6 +66,8 @@ final class CoverageChecker {
                     .forEach(experiment ->
                             planned.merge(experiment, record.event().required(), Boolean::logicalOr));
         }
+        runPlan.getScenarios()
+                .forEach(scenario -> planned.merge(scenario.experiment(), scenario.required(), Boolean::logicalOr));
         if (run.replay() != null) {
             planned.put(run.replay(), true);
         }
@@ -72,7 +78,7 @@ final class CoverageChecker {
         Optional<Recorded<CellStopped>> stop =
                 listEvents(CellStopped.class).stream().findFirst();
         List<Finding> missingTraces = new ArrayList<>();
-        if (run.replay() == null) {
+        if (run.replay() == null && run.profile().findExperiments().isPresent()) {
             checkTraces(results, stop, missingTraces::add);
         }
         missingTraces.forEach(findings);
@@ -142,7 +148,7 @@ final class CoverageChecker {
         return bases.size();
     }
 
-    private static Finding describeMiss(ExperimentResult result, Optional<Recorded<CellStopped>> stop) {
+    private Finding describeMiss(ExperimentResult result, Optional<Recorded<CellStopped>> stop) {
         String description = Messages.abbreviateText(result.experiment().describeExperiment());
         List<ExperimentAttempt> attempts = result.attempts().stream()
                 .map(ExperimentResult.CellAttempt::attempt)
@@ -153,12 +159,16 @@ final class CoverageChecker {
         Optional<ExperimentAttempt> undisturbed = attempts.stream()
                 .filter(attempt -> attempt.status() != ExperimentAttempt.Status.LAB_NOISE)
                 .findFirst();
+        Optional<Scenario> scenario = runPlan.findScenario(result.experiment());
+        Reason engineReason = scenario.isPresent() ? Reason.SCENARIO_NOT_STAGED : Reason.EXPERIMENT_NOT_LANDED;
         return new Finding(
-                undisturbed.isPresent() ? Reason.EXPERIMENT_NOT_LANDED : Reason.EXPERIMENT_DISTURBED,
+                undisturbed.isPresent() ? engineReason : Reason.EXPERIMENT_DISTURBED,
                 null,
                 "Experiment %s landed in none of its %s attempts; in one, %s. %s"
                         .formatted(
-                                result.id(),
+                                result.id()
+                                        + scenario.map(named -> " (scenario " + named.name() + ")")
+                                                .orElse(""),
                                 attempts.size(),
                                 undisturbed.orElse(attempts.getFirst()).cause(),
                                 description),

@@ -7,6 +7,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.checker.CellChecker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,11 +24,13 @@ public final class ExperimentJudge {
 
     public static JudgedCells judgeCells(EvidenceSource source) {
         RunDescription run = source.getRun();
-        if (!run.hasCells()) {
+        if (run.replay() == null
+                && run.profile().findExperiments().isEmpty()
+                && source.getPlan().getScenarios().isEmpty()) {
             return JudgedCells.NONE;
         }
         List<CellEvidence> cells = CellEvidence.readCells(source);
-        CoverageChecker coverage = new CoverageChecker(run, cells);
+        CoverageChecker coverage = new CoverageChecker(run, source.getPlan(), cells);
         List<JudgedCell> judged = cells.parallelStream()
                 .map(cell -> new JudgedCell(cell, coverage.isDropped(cell.getAgent())))
                 .toList();
@@ -49,7 +52,14 @@ public final class ExperimentJudge {
                 cells,
                 results,
                 findings,
-                judged.stream().mapToLong(JudgedCell::getAbandonedStepCount).sum(),
+                new TreeMap<>(judged.stream()
+                        .collect(Collectors.toMap(
+                                cell -> cell.getCell().getCell(),
+                                cell -> cell.getChecker().getTallies()))),
+                judged.stream()
+                        .map(JudgedCell::getChecker)
+                        .mapToLong(CellChecker::countAbandonedSteps)
+                        .sum(),
                 coverage.countExperiments(results.values()));
     }
 

@@ -59,8 +59,12 @@ public record ExperimentResult(
         return attempts.stream().allMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LAB_NOISE);
     }
 
-    /** Returns whether an attempt landed, or showed that the action has nothing to act on. */
+    /** Returns whether an attempt landed, or enough attempts showed that the action has nothing to act on. */
     public boolean isCovered() {
-        return attempts.stream().anyMatch(entry -> !entry.attempt().needsRetry());
+        return hasLanded()
+                || attempts.stream()
+                                .filter(entry -> entry.attempt().status() == ExperimentAttempt.Status.INAPPLICABLE)
+                                .count()
+                        >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT;
     }
 }

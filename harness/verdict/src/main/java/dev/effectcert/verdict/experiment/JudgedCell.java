@@ -39,7 +39,7 @@ final class JudgedCell {
     private final NavigableMap<RecordId, ExperimentAttempt> attemptsByStart = new TreeMap<>();
     private final Map<Integer, RecordId> declarationsByWorkflow = new HashMap<>();
     private final List<RankedFinding> findings = new ArrayList<>();
-    private final long abandonedStepCount;
+    private final CellChecker checker;
 
     JudgedCell(CellEvidence cell, boolean isAgentDropped) {
         this.cell = cell;
@@ -52,9 +52,8 @@ final class JudgedCell {
                 declarationsByWorkflow.put(declared.workflow().index(), record.id());
             }
         }
-        CellChecker checker = new CellChecker(cell);
-        abandonedStepCount = checker.countAbandonedSteps();
-        checker.runCheckers(isAgentDropped ? this::addFindingOfDroppedAgent : this::addFinding);
+        checker = new CellChecker(cell);
+        checker.runCheckers(this::isScenarioStep, isAgentDropped ? this::addFindingOfDroppedAgent : this::addFinding);
     }
 
     CellEvidence getCell() {
@@ -70,8 +69,20 @@ final class JudgedCell {
         return findings;
     }
 
-    long getAbandonedStepCount() {
-        return abandonedStepCount;
+    CellChecker getChecker() {
+        return checker;
+    }
+
+    private boolean isScenarioStep(int step) {
+        return !isAgentDropped
+                && findDeclarer(findDeclaration(step))
+                        .flatMap(attempt -> cell.getPlan().findScenario(attempt.experiment()))
+                        .isPresent();
+    }
+
+    private Optional<ExperimentAttempt> findDeclarer(RecordId declaration) {
+        return findLastStarted(declaration)
+                .filter(attempt -> attempt.records().getLast().id().compareTo(declaration) >= 0);
     }
 
     /**
@@ -116,8 +127,7 @@ final class JudgedCell {
         RecordId declaration = findDeclaration(step);
         RecordId latest =
                 finding.records().stream().reduce(declaration, BinaryOperator.maxBy(Comparator.naturalOrder()));
-        Optional<ExperimentAttempt> declarer = findLastStarted(declaration)
-                .filter(attempt -> attempt.records().getLast().id().compareTo(declaration) >= 0);
+        Optional<ExperimentAttempt> declarer = findDeclarer(declaration);
         int faultCount = Stream.concat(declarer.stream(), attemptsByStart.subMap(declaration, latest).values().stream())
                 .mapToInt(attempt -> attempt.experiment().injections().size())
                 .sum();

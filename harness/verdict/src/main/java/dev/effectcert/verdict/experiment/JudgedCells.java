@@ -9,6 +9,7 @@ import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.checker.RecoveryTallies;
 import dev.effectcert.verdict.history.Recorded;
 import java.util.Collections;
 import java.util.List;
@@ -23,15 +24,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param experiments those that were planned or started, by id
  * @param findings the clearest first
+ * @param tallies those of the scenarios, by cell
  * @param coverage null if the run has no experiments
  */
 public record JudgedCells(
         List<CellEvidence> cells,
         SortedMap<String, ExperimentResult> experiments,
         List<RowFinding> findings,
+        SortedMap<Integer, RecoveryTallies> tallies,
+
         long abandonedStepCount,
         Coverage.@Nullable Experiments coverage) {
-    public static final JudgedCells NONE = new JudgedCells(List.of(), Collections.emptySortedMap(), List.of(), 0, null);
+    public static final JudgedCells NONE =
+            new JudgedCells(List.of(), Collections.emptySortedMap(), List.of(), Collections.emptySortedMap(), 0, null);
 
     public record RowFinding(Requirement requirement, Finding finding) {}
 

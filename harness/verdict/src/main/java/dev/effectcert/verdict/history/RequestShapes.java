@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.history;
 
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What the fault-free parts of a run show of each request shape: its held control steps and its quiet window. */
 final class RequestShapes {
@@ -26,9 +28,9 @@ final class RequestShapes {
 
     RequestShapes(Plan plan, RunLog log) {
         Set<String> shapesThatWaitedOnce = new HashSet<>();
-        for (Recorded<RequestsProfiled> profile : log.listEvents(RequestsProfiled.class)) {
-            promptShapes.addAll(profile.event().promptShapes());
-            for (String shape : profile.event().waitingShapes()) {
+        for (RequestsProfiled profile : listProfiles(log)) {
+            promptShapes.addAll(profile.promptShapes());
+            for (String shape : profile.waitingShapes()) {
                 // One wait can be a slow store.
                 if (!shapesThatWaitedOnce.add(shape)) {
                     waitingShapes.add(shape);
@@ -36,6 +38,17 @@ final class RequestShapes {
             }
         }
         addIdleLongPolls(plan.getQuietWindow().toNanos(), log);
+    }
+
+    /** The main deployment holds no control step, and its hosts send the same requests as those of the cells. */
+    private static List<RequestsProfiled> listProfiles(RunLog log) {
+        return Stream.concat(
+                        log.listEvents(RequestsProfiled.class).stream().map(Recorded::event),
+                        log.listEvents(InCell.class).stream()
+                                .map(envelope -> envelope.event().event()))
+                .filter(RequestsProfiled.class::isInstance)
+                .map(RequestsProfiled.class::cast)
+                .toList();
     }
 
     /** Returns whether a healthy service answers {@code shape} at once. Only a framed shape can be prompt. */

@@ -7,7 +7,6 @@ import dev.effectcert.evidence.StreamId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
-import dev.effectcert.plan.Schedule;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,13 +19,13 @@ final class SimulatedEvidence implements EvidenceSource {
     private final Plan plan;
     private final EvidenceLog log;
 
-    SimulatedEvidence(long seed, Manifest manifest, Schedule schedule, EvidenceLog log) {
+    SimulatedEvidence(long seed, Manifest manifest, Workload.GatedSchedule workload, EvidenceLog log) {
         this.log = log;
         var profile = new Profile(
                 "simulation",
                 Workload.HOST_COUNT,
-                schedule.workflows().size(),
-                schedule.workflows().stream()
+                workload.schedule().workflows().size(),
+                workload.schedule().workflows().stream()
                         .mapToInt(workflow -> workflow.stepCount())
                         .sum(),
                 QUICK.guarantees(),
@@ -36,7 +35,7 @@ final class SimulatedEvidence implements EvidenceSource {
                 QUICK.windows(),
                 QUICK.timingBounds());
         run = new RunDescription("simulation", "0", "none", seed, manifest, profile, Workload.GROUPS.size(), 1, 1);
-        plan = Plan.fromSchedule(seed, profile, manifest, schedule, _ -> "none");
+        plan = Plan.fromSchedule(seed, profile, manifest, workload.schedule(), workload.gatedSteps(), _ -> "none");
     }
 
     @Override

@@ -8,11 +8,12 @@ import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.plan.Schedule;
 import dev.effectcert.verdict.simulation.EngineDesign.LeaseScope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** Draws a small schedule: a control workflow for each host, and a few short workflows with several faults. */
 final class Workload {
@@ -24,15 +25,17 @@ final class Workload {
     private final RandomSource random;
     private final EngineDesign design;
     private final List<PlannedWorkflow> workflows = new ArrayList<>();
-    private final List<Scenario> scenarios = new ArrayList<>();
+    private final SortedSet<Integer> gatedSteps = new TreeSet<>();
     private final List<Fault> faults = new ArrayList<>();
+
+    record GatedSchedule(Schedule schedule, SortedSet<Integer> gatedSteps) {}
 
     private Workload(RandomSource random, EngineDesign design) {
         this.random = random;
         this.design = design;
     }
 
-    static Schedule drawSchedule(RandomSource random, EngineDesign design, boolean hasFaults) {
+    static GatedSchedule drawSchedule(RandomSource random, EngineDesign design, boolean hasFaults) {
         return new Workload(random, design).createSchedule(hasFaults);
     }
 
@@ -45,15 +48,16 @@ final class Workload {
         return hosts.firstHost() + random.drawInteger(0, hosts.hostCount() - 1);
     }
 
-    private Schedule createSchedule(boolean hasFaults) {
+    private GatedSchedule createSchedule(boolean hasFaults) {
         for (int host = 0; host < HOST_COUNT; host++) {
             workflows.add(new PlannedWorkflow(host, Purpose.CONTROL, getAgent(host), host, host, 1, false, false));
         }
         for (int count = random.drawInteger(1, 3); count > 0; count--) {
             addWorkflow();
         }
-        return new Schedule(
-                GROUPS, List.of(), List.of(), scenarios, List.of(), hasFaults ? faults : List.of(), workflows);
+        var schedule = new Schedule(GROUPS, hasFaults ? faults : List.of(), workflows);
+        gatedSteps.addAll(schedule.collectAnchoredSteps());
+        return new GatedSchedule(schedule, gatedSteps);
     }
 
     private void addWorkflow() {
@@ -72,18 +76,7 @@ final class Workload {
         workflows.add(workflow);
         int step = workflow.firstStep();
         if (random.drawBoolean(0.25)) {
-            // The scenario only makes its step gated.
-            scenarios.add(new Scenario(
-                    scenarios.size(),
-                    "slow-step",
-                    Scenario.Kind.SLOW_STEP,
-                    workflow.group(),
-                    workflow.index(),
-                    step,
-                    host,
-                    drawHost(random, workflow.group()),
-                    null,
-                    null));
+            gatedSteps.add(step);
         }
         for (int count = random.drawInteger(0, 5); count > 0; count--) {
             if (random.drawBoolean(0.4)) {

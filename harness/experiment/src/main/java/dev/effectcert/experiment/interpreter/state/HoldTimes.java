@@ -2,7 +2,6 @@ package dev.effectcert.experiment.interpreter.state;
 
 import dev.effectcert.experiment.workflow.TickSchedules;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.ScenarioHold;
 import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
@@ -62,7 +61,9 @@ public record HoldTimes(Plan plan) {
 
     /** Returns whether a hold of {@code elapsed} either outlasts each declared timeout or stays far below it. */
     public boolean isUnambiguous(Duration elapsed) {
-        return ScenarioHold.extendPastTimeouts(plan, elapsed).equals(elapsed);
+        return Plan.listTimeouts(getTimings()).stream()
+                .allMatch(timeout -> elapsed.compareTo(timeout.dividedBy(4)) <= 0
+                        || elapsed.compareTo(timeout.plus(getSettleTime())) >= 0);
     }
 
     public Timings getTimings() {

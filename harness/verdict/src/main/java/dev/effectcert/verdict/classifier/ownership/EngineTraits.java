@@ -1,11 +1,18 @@
 package dev.effectcert.verdict.classifier.ownership;
 
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.history.Execution;
+import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.RunLog;
 import dev.effectcert.verdict.history.StepRecords;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -35,11 +42,28 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
             }
         }
         return new EngineTraits(
-                steps.stream()
-                        .flatMap(step -> step.getExecutions().stream())
-                        .anyMatch(execution -> isRelayed(execution) || isSentAfterRestart(execution)),
+                showsOutboxInCell(history.log())
+                        || steps.stream()
+                                .flatMap(step -> step.getExecutions().stream())
+                                .anyMatch(execution -> isRelayed(execution) || isSentAfterRestart(execution)),
                 steps.stream().flatMap(step -> step.getExecutions().stream()).anyMatch(EngineTraits::isRelayed),
                 namings.equals(Set.of(true)));
+    }
+
+    /** Only cells crash a host that is certain to await an ack, so the main deployment relies on them. */
+    private static boolean showsOutboxInCell(RunLog log) {
+        record CellExecution(int cell, int step, String executionId) {}
+        Map<CellExecution, Sender> firstSenders = new HashMap<>();
+        for (Recorded<InCell> envelope : log.listEvents(InCell.class)) {
+            if (envelope.event() instanceof InCell(int cell, Attempt attempt)) {
+                Sender first = firstSenders.computeIfAbsent(
+                        new CellExecution(cell, attempt.step(), attempt.executionId()), _ -> attempt.sender());
+                if (first.host() == attempt.sender().host() && !first.equals(attempt.sender())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static boolean isSentAfterRestart(Execution execution) {

@@ -1,4 +1,4 @@
-package dev.effectcert.plan.migration;
+package dev.effectcert.plan.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

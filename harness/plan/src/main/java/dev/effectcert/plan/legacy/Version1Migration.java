@@ -1,9 +1,12 @@
-package dev.effectcert.plan.migration;
+package dev.effectcert.plan.legacy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Profile;
-import dev.effectcert.plan.ScenarioPlanner;
+import dev.effectcert.plan.Race;
 import dev.effectcert.plan.Schedule;
 import dev.effectcert.plan.ScheduleBuilder;
 import dev.effectcert.protocol.Json;
@@ -21,6 +24,15 @@ import java.util.stream.LongStream;
  * scenarios. The other draws are shared with {@link ScheduleBuilder} for as long as {@code Version1MigrationTest} passes.
  */
 public final class Version1Migration {
+    record DigestedSchedule(
+            List<HostGroup> groups,
+            List<Race> races,
+            List<Race> controlRaces,
+            List<PairScenario> scenarios,
+            List<List<PairScenario>> spareRounds,
+            List<Fault> faults,
+            List<PlannedWorkflow> workflows) {}
+
     private Version1Migration() {}
 
     /** The plan's schedule digest is the one in the run's verdict. Whether it is certifying follows today's criteria. */
@@ -29,20 +41,27 @@ public final class Version1Migration {
         Profile drawnProfile = manifest.host().executors() > 1 ? profile : removeWithinHostRaces(profile);
         Schedule schedule = new ScheduleBuilder(seed, drawnProfile, manifest)
                 .buildSchedule(
+                        List.of(),
                         (groups, draft, random) -> {
                             Version1Scheduler scheduler = new Version1Scheduler(manifest, groups, draft, random);
-                            return new ScenarioPlanner.Result(
+                            return new PairSchedule(
                                     scheduler.addScenarios(profile.faults().stagedRounds()),
                                     scheduler.addSpareRounds());
                         },
                         listLoadFaultDurations(manifest.timings()));
         return Plan.fromSchedule(
-                seed,
-                profile,
-                manifest,
-                schedule,
-                schedule.collectAnchoredSteps(),
-                _ -> Sha256.digestBytes(Json.encode(schedule)));
+                seed, profile, manifest, schedule, schedule.collectAnchoredSteps(), _ -> computeDigest(schedule));
+    }
+
+    private static String computeDigest(Schedule schedule) {
+        return Sha256.digestBytes(Json.encode(new DigestedSchedule(
+                schedule.groups(),
+                schedule.races(),
+                schedule.controlRaces(),
+                schedule.pairs().scenarios(),
+                schedule.pairs().spareRounds(),
+                schedule.faults(),
+                schedule.workflows())));
     }
 
     private static List<Duration> listLoadFaultDurations(Timings timings) {

@@ -1,13 +1,12 @@
-package dev.effectcert.plan.migration;
+package dev.effectcert.plan.legacy;
 
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
-import dev.effectcert.plan.Scenario;
 import dev.effectcert.plan.ScheduleDraft;
-import dev.effectcert.plan.migration.Version1Catalog.FaultTemplate;
-import dev.effectcert.plan.migration.Version1Catalog.Template;
+import dev.effectcert.plan.legacy.Version1Catalog.FaultTemplate;
+import dev.effectcert.plan.legacy.Version1Catalog.Template;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,20 +25,20 @@ final class Version1Scheduler {
     private static final int MIN_SPARE_ROUNDS_WITH_SEVERAL_GROUPS = 16;
 
     /** The service restart is here because it provides the others' crash of the services. */
-    private static final Set<Scenario.Kind> PLACEMENT_KINDS = EnumSet.of(
-            Scenario.Kind.STALE_OWNER,
-            Scenario.Kind.PARALLEL_BRANCHES,
-            Scenario.Kind.SUCCESSOR_CRASH,
-            Scenario.Kind.BRANCH_CRASH,
-            Scenario.Kind.SERVICE_RESTART);
+    private static final Set<PairScenario.Kind> PLACEMENT_KINDS = EnumSet.of(
+            PairScenario.Kind.STALE_OWNER,
+            PairScenario.Kind.PARALLEL_BRANCHES,
+            PairScenario.Kind.SUCCESSOR_CRASH,
+            PairScenario.Kind.BRANCH_CRASH,
+            PairScenario.Kind.SERVICE_RESTART);
 
-    private static final Set<Scenario.Kind> ALL_KINDS = EnumSet.allOf(Scenario.Kind.class);
+    private static final Set<PairScenario.Kind> ALL_KINDS = EnumSet.allOf(PairScenario.Kind.class);
 
     private final Manifest manifest;
     private final List<HostGroup> groups;
     private final ScheduleDraft draft;
     private final Random random;
-    private final List<Scenario> scenarios = new ArrayList<>();
+    private final List<PairScenario> scenarios = new ArrayList<>();
 
     Version1Scheduler(Manifest manifest, List<HostGroup> groups, ScheduleDraft draft, Random random) {
         this.manifest = manifest;
@@ -48,14 +47,14 @@ final class Version1Scheduler {
         this.random = random;
     }
 
-    List<Scenario> addScenarios(int roundCount) {
+    List<PairScenario> addScenarios(int roundCount) {
         addPairScenarios(roundCount);
         groups.forEach(group -> addJointCrashScenarios(group, ALL_KINDS));
         return List.copyOf(scenarios);
     }
 
-    List<List<Scenario>> addSpareRounds() {
-        List<List<Scenario>> spareRounds = new ArrayList<>();
+    List<List<PairScenario>> addSpareRounds() {
+        List<List<PairScenario>> spareRounds = new ArrayList<>();
         int roundCount = groups.size() == 1
                 ? FULL_SPARE_ROUNDS
                 : Math.max(
@@ -85,7 +84,7 @@ final class Version1Scheduler {
         }
     }
 
-    private void addJointCrashScenarios(HostGroup group, Set<Scenario.Kind> kinds) {
+    private void addJointCrashScenarios(HostGroup group, Set<PairScenario.Kind> kinds) {
         // The last hosts crash. A displaced owner may be slow to continue, so the latest ones come first.
         List<Integer> hosts = group.drawHosts(random, group.hostCount()).stream()
                 .sorted(Comparator.comparingInt(this::findLastDisplacement).reversed())
@@ -99,14 +98,14 @@ final class Version1Scheduler {
         // Group 0 shares its agent with the services.
         if (group.index() == 0 && !manifest.services().isEmpty()) {
             addScenario(Version1Catalog.SERVICE_RESTART, group, hosts.get(0), hosts.get(1));
-            if (kinds.contains(Scenario.Kind.RESUBMISSION_AFTER_RESTART)) {
+            if (kinds.contains(PairScenario.Kind.RESUBMISSION_AFTER_RESTART)) {
                 addScenario(Version1Catalog.RESUBMISSION_AFTER_RESTART, group, hosts.get(1), hosts.get(0));
             }
         }
     }
 
     /** A spare is in the group of the first scenario with its name, whose agent knows whether that one was staged. */
-    private List<Scenario> addSpareRound(Set<Scenario.Kind> kinds) {
+    private List<PairScenario> addSpareRound(Set<PairScenario.Kind> kinds) {
         int firstId = scenarios.size();
         List<Template> templates = Version1Catalog.listTemplates(manifest);
         for (int index = 0; index < templates.size(); index++) {
@@ -127,7 +126,7 @@ final class Version1Scheduler {
                         && scenario.fault() != null
                         && (scenario.fault().kind() == Fault.Kind.PAUSE
                                 || scenario.fault().kind() == Fault.Kind.PARTITION))
-                .mapToInt(Scenario::id)
+                .mapToInt(PairScenario::id)
                 .findFirst()
                 .orElse(-1);
     }
@@ -145,10 +144,10 @@ final class Version1Scheduler {
                     case SERVICE_RESTART -> addFault(faultTemplate, Fault.Role.SERVICES, group, step, List.of());
                     default -> addFault(faultTemplate, Fault.Role.EXECUTOR, group, step, List.of());
                 };
-        Fault successorFault = faultTemplate != null && template.kind() == Scenario.Kind.SUCCESSOR_CRASH
+        Fault successorFault = faultTemplate != null && template.kind() == PairScenario.Kind.SUCCESSOR_CRASH
                 ? addFault(faultTemplate, Fault.Role.EXECUTOR, group, step, List.of())
                 : null;
-        scenarios.add(new Scenario(
+        scenarios.add(new PairScenario(
                 scenarios.size(),
                 template.formatName(),
                 template.kind(),

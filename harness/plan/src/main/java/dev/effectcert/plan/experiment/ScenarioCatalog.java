@@ -1,0 +1,212 @@
+package dev.effectcert.plan.experiment;
+
+import static dev.effectcert.plan.experiment.ActionKind.CRASH_HOST;
+import static dev.effectcert.plan.experiment.ActionKind.CRASH_SERVICES;
+import static dev.effectcert.plan.experiment.ActionKind.DISPATCH_TO_RIVALS;
+import static dev.effectcert.plan.experiment.ActionKind.HOLD_INCOMING_TRAFFIC;
+import static dev.effectcert.plan.experiment.ActionKind.HOLD_RECEIVER_REQUESTS;
+import static dev.effectcert.plan.experiment.ActionKind.HOLD_SERVICE_REQUESTS;
+import static dev.effectcert.plan.experiment.ActionKind.HOLD_STEP;
+import static dev.effectcert.plan.experiment.ActionKind.LOSE_REPLIES;
+import static dev.effectcert.plan.experiment.ActionKind.PARTITION_FROM_ALL;
+import static dev.effectcert.plan.experiment.ActionKind.PARTITION_FROM_PEERS;
+import static dev.effectcert.plan.experiment.ActionKind.PARTITION_HOST;
+import static dev.effectcert.plan.experiment.ActionKind.PAUSE_HOST;
+import static dev.effectcert.plan.experiment.ActionKind.RESET_CONNECTIONS;
+import static dev.effectcert.plan.experiment.ActionKind.STOP_HOST;
+import static dev.effectcert.plan.experiment.ActionKind.STOP_HOST_BEFORE_ACK;
+import static dev.effectcert.plan.experiment.ActionKind.STOP_OTHER_HOST;
+import static dev.effectcert.plan.experiment.ActionKind.SUBMIT_AGAIN;
+import static dev.effectcert.plan.experiment.ActionKind.WITHHOLD_ACK;
+import static dev.effectcert.plan.experiment.Release.AT_ONCE;
+import static dev.effectcert.plan.experiment.Release.COMPLETION;
+import static dev.effectcert.plan.experiment.Release.PAST_TIMEOUTS;
+import static dev.effectcert.plan.experiment.Release.SUCCESSOR_AT_EFFECT;
+
+import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The scenarios that apply to an engine. */
+public final class ScenarioCatalog {
+    private static final WorkflowShape WORKFLOW = new WorkflowShape(4, false, 0, 1, 0);
+    private static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
+    private static final Point EFFECT = Point.atStep(Point.Kind.EFFECT, 0);
+    private static final Injection LATE_SUBMISSION = new Injection(Point.COMPLETION, SUBMIT_AGAIN, AT_ONCE);
+    private static final Injection LATE_DISPATCH = new Injection(Point.COMPLETION, DISPATCH_TO_RIVALS, AT_ONCE);
+    private static final Injection LATE_SERVICE_CRASH = new Injection(Point.COMPLETION, CRASH_SERVICES, AT_ONCE);
+
+    private final Manifest manifest;
+
+    private final boolean hasServices;
+    private final boolean hasTakeover;
+    private final boolean hasLease;
+    private final List<Scenario> scenarios = new ArrayList<>();
+
+    private ScenarioCatalog(Manifest manifest) {
+        this.manifest = manifest;
+
+        hasServices = !manifest.services().isEmpty();
+        hasTakeover = manifest.timings().takeoverTimeout() != null;
+        hasLease = new ActionCatalog(manifest).hasLease();
+    }
+
+    public static List<Scenario> listScenarios(Manifest manifest, int roundCount) {
+        List<Scenario> round = new ScenarioCatalog(manifest).listRound();
+        return IntStream.range(0, roundCount)
+                .boxed()
+                .flatMap(number -> round.stream()
+                        .map(scenario -> new Scenario(
+                                scenario.name(), scenario.experiment().withRepetition(number), scenario.required())))
+                .toList();
+    }
+
+    private List<Scenario> listRound() {
+        addLiveOwners();
+        addCrashesAndPauses();
+        addPartitions();
+        if (hasTakeover) {
+            addTakeovers();
+        }
+        if (manifest.capabilities().contains(Capability.PARALLEL_BRANCHES)) {
+            addBranches();
+        }
+        addSubmissions();
+        if (hasServices) {
+            addServiceFaults();
+        }
+        return scenarios;
+    }
+
+    private void addLiveOwners() {
+        addFault("slow-step", GATE, HOLD_STEP, COMPLETION);
+        addFault("stop/after-claim", GATE, STOP_HOST, COMPLETION);
+        addFault("stop/effect-stored", EFFECT, STOP_HOST_BEFORE_ACK, PAST_TIMEOUTS);
+        addFault("withheld-ack/effect-stored", EFFECT, WITHHOLD_ACK, PAST_TIMEOUTS);
+        addRestart("rival-restart", STOP_OTHER_HOST);
+    }
+
+    private void addCrashesAndPauses() {
+        // These two wait for a successor in any case, which reveals a takeover or a lease that the manifest omits.
+        addFault("crash/after-claim", GATE, CRASH_HOST, COMPLETION);
+        addFault("pause/after-claim", GATE, PAUSE_HOST, COMPLETION);
+        addFault("crash/effect-stored", EFFECT, CRASH_HOST, chooseRelease(hasTakeover));
+        addFault("pause/effect-stored", EFFECT, PAUSE_HOST, chooseRelease(hasLease));
+        Point afterAck = hasServices ? Point.atStep(Point.Kind.ACK, 0) : Point.atStep(Point.Kind.GATE, 1);
+        addFault("crash/after-ack", afterAck, CRASH_HOST, chooseRelease(hasTakeover));
+        addFault("pause/after-ack", afterAck, PAUSE_HOST, chooseRelease(hasLease));
+
+        List<Injection> crashes = listJointCrash(EFFECT);
+        crashes.add(Enumerator.createCrash(manifest, EFFECT));
+        // A restarted owner may resend before it is ready, and at-most-once needs no successor.
+        boolean hasSuccessor = hasTakeover && manifest.guarantee() != Guarantee.AT_MOST_ONCE;
+        scenarios.add(new Scenario(
+                "successor-crash", new Experiment(WORKFLOW, Precondition.CONTENDED, crashes), hasSuccessor));
+    }
+
+    private void addPartitions() {
+        addFault("partition/after-claim/all/both", GATE, PARTITION_FROM_ALL, chooseRelease(hasLease));
+        addFault("partition/after-claim/witness/from-host", GATE, HOLD_RECEIVER_REQUESTS, PAST_TIMEOUTS);
+        addFault("partition/effect-stored/all/to-host", EFFECT, HOLD_INCOMING_TRAFFIC, PAST_TIMEOUTS);
+        if (manifest.capabilities().contains(Capability.PEER_LINKS)) {
+            addFault("partition/after-claim/peers/both", GATE, PARTITION_FROM_PEERS, PAST_TIMEOUTS);
+        }
+    }
+
+    private void addTakeovers() {
+        ActionKind displacement = hasLease ? PAUSE_HOST : RESET_CONNECTIONS;
+        addFault("stale-owner", GATE, displacement, SUCCESSOR_AT_EFFECT);
+        if (hasServices) {
+            addScenario(
+                    "restart-after-takeover",
+                    new Injection(GATE, displacement, COMPLETION),
+                    LATE_SERVICE_CRASH,
+                    LATE_DISPATCH);
+        }
+    }
+
+    private void addBranches() {
+        Injection slowBranch = new Injection(Point.atStep(Point.Kind.GATE, 1), HOLD_STEP, AT_ONCE);
+        addBranched("parallel-branches", Precondition.NONE, List.of(slowBranch));
+        for (int branch : List.of(1, 2)) {
+            addBranched(
+                    "branch-crash/" + branch,
+                    Precondition.SETTLED_STEP,
+                    listJointCrash(Point.atStep(Point.Kind.GATE, branch)));
+        }
+    }
+
+    /** A workflow that a submission has reset awaits a dispatch, like a new one. */
+    private void addSubmissions() {
+        Injection earlySubmission = new Injection(Point.SUBMISSION, SUBMIT_AGAIN, AT_ONCE);
+        addScenario(
+                "repeated-submission",
+                earlySubmission,
+                new Injection(GATE, SUBMIT_AGAIN, AT_ONCE),
+                LATE_SUBMISSION,
+                LATE_DISPATCH);
+        if (hasServices) {
+            // A store that lost the completion needs only a dispatch. One that lost the workflow needs a submission
+            // too.
+            addScenario(
+                    "resubmission-after-restart",
+                    earlySubmission,
+                    LATE_SUBMISSION,
+                    LATE_SERVICE_CRASH,
+                    LATE_DISPATCH,
+                    LATE_SUBMISSION,
+                    LATE_DISPATCH);
+        }
+    }
+
+    private void addServiceFaults() {
+        addRestart("service-restart", CRASH_SERVICES);
+        addFault("partition/after-claim/services/from-host", GATE, HOLD_SERVICE_REQUESTS, chooseRelease(hasLease));
+        addFault("partition/effect-stored/services/both", EFFECT, PARTITION_HOST, chooseRelease(hasLease));
+        if (manifest.hasConnectionOwnership()) {
+            addFault("reset/after-claim", GATE, RESET_CONNECTIONS, chooseRelease(hasTakeover));
+            addFault("reset/effect-stored", EFFECT, RESET_CONNECTIONS, AT_ONCE);
+        }
+        addFault("lost-reply/claim-entry", Point.CLAIM, LOSE_REPLIES, AT_ONCE);
+        addFault("lost-reply/after-claim", GATE, LOSE_REPLIES, AT_ONCE);
+        addFault("lost-reply/effect-stored", EFFECT, LOSE_REPLIES, AT_ONCE);
+    }
+
+    /** Without takeover, recovery at start-up is the only recovery, so only {@code recoveryDeadline} bounds it. */
+    private void addRestart(String name, ActionKind action) {
+        Injection restart = new Injection(GATE, action, AT_ONCE);
+        if (hasTakeover) {
+            addScenario(name, restart);
+        } else {
+            addScenario(name, restart, new Injection(Point.PREVIOUS_FAULT, HOLD_STEP, COMPLETION));
+        }
+    }
+
+    /** The services crash with the host, since only a successor reads back what they have lost. */
+    private List<Injection> listJointCrash(Point point) {
+        List<Injection> crashes = new ArrayList<>(List.of(Enumerator.createCrash(manifest, point)));
+        if (hasServices) {
+            crashes.add(new Injection(Point.PREVIOUS_FAULT, CRASH_SERVICES, AT_ONCE));
+        }
+        return crashes;
+    }
+
+    private static Release chooseRelease(boolean isOwnerDisplaced) {
+        return isOwnerDisplaced ? COMPLETION : PAST_TIMEOUTS;
+    }
+
+    private void addFault(String name, Point point, ActionKind action, Release release) {
+        addScenario(name, new Injection(point, action, release));
+    }
+
+    private void addScenario(String name, Injection... injections) {
+        scenarios.add(new Scenario(name, new Experiment(WORKFLOW, Precondition.CONTENDED, List.of(injections)), true));
+    }
+
+    private void addBranched(String name, Precondition precondition, List<Injection> injections) {
+        scenarios.add(new Scenario(name, new Experiment(Enumerator.BRANCHES, precondition, injections), true));
+    }
+}
