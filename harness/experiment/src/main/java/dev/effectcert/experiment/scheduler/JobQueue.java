@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The jobs that wait for a cell. Traces come first, since experiments follow from them. Then comes one experiment of each
+ * The jobs that wait for a cell. Traces come first, since experiments follow from them, and clock faults, which run one at a time. Then comes one experiment of each
  * kind, which measures the kind and shows most defects early. Then come the kinds that took longest, so that no long job
  * runs alone at the end. Kinds of equal rank take turns, which spreads process starts. Not thread-safe.
  */
@@ -52,6 +52,7 @@ final class JobQueue {
     Optional<Job> pollJob(Predicate<Job> isEligible) {
         return streamGroups(isEligible)
                 .max(Comparator.comparing((Group group) -> group.jobs.getFirst().traced())
+                        .thenComparing(group -> group.jobs.getFirst().needsClockCell())
                         .thenComparing(group -> group.removedCount == 0)
                         .thenComparingLong(this::rankDuration)
                         .thenComparingDouble(Group::computeRemainingShare))

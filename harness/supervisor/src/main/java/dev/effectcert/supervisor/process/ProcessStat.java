@@ -41,6 +41,13 @@ record ProcessStat(
 
     /** Returns whether every thread is in one of {@code states}, which holds for a process that no longer exists. */
     boolean hasAllThreadsIn(String states) {
+        // Callers poll, and the main thread usually settles it.
+        if (findProcess(pid)
+                .filter(this::isSameProcess)
+                .filter(process -> states.indexOf(process.state) < 0)
+                .isPresent()) {
+            return false;
+        }
         List<ProcessStat> threads = readEntries(new File("/proc/" + pid + "/task"));
         boolean pidReused = threads.stream().anyMatch(thread -> thread.pid == pid && thread.startTime != startTime);
         return pidReused || threads.stream().allMatch(thread -> states.indexOf(thread.state) >= 0);
