@@ -31,6 +31,7 @@ public final class Plan {
     private final int[] firstSteps;
     private final int stepCount;
     private final int controlStepCount;
+    private final boolean hasPaddedPayloads;
     private final Set<Integer> gatedSteps;
 
     private Plan(
@@ -56,6 +57,7 @@ public final class Plan {
                         .takeWhile(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.CONTROL)
                         .mapToInt(PlannedWorkflow::stepCount)
                         .sum();
+        hasPaddedPayloads = getWorkflows().stream().anyMatch(workflow -> workflow.payloadBytes() != null);
         gatedSteps = new HashSet<>(settings.gatedSteps());
     }
 
@@ -216,7 +218,8 @@ public final class Plan {
 
     /** Returns the payload of {@code step}, which consists of ASCII letters, digits and hyphens. */
     public String getPayload(int step) {
-        return payloads.getPayload(step < controlStepCount ? 0 : step);
+        String payload = payloads.getPayload(step < controlStepCount ? 0 : step);
+        return hasPaddedPayloads ? getWorkflowOfStep(step).padPayload(payload) : payload;
     }
 
     /** Returns the indexes, within its workflow, of the steps on which {@code step} depends. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param host where it is started; any other host of the group serves while this one is unavailable
  * @param branched whether its four steps form a diamond: step 0, then steps 1 and 2 in parallel, then step 3
  * @param waitKind null except in the experiments on timers, signals and schedules
+ * @param payloadBytes the size to which each payload is padded; null except in the experiments on large payloads
  */
 public record PlannedWorkflow(
         int index,
@@ -20,7 +21,8 @@ public record PlannedWorkflow(
         int stepCount,
         boolean awaitsDispatch,
         boolean branched,
-        @Nullable WaitKind waitKind) {
+        @Nullable WaitKind waitKind,
+        @Nullable Integer payloadBytes) {
     /** Creates a workflow in which no step waits. */
     public PlannedWorkflow(
             int index,
@@ -31,12 +33,16 @@ public record PlannedWorkflow(
             int stepCount,
             boolean awaitsDispatch,
             boolean branched) {
-        this(index, purpose, group, host, firstStep, stepCount, awaitsDispatch, branched, null);
+        this(index, purpose, group, host, firstStep, stepCount, awaitsDispatch, branched, null, null);
     }
 
     /** Returns whether the steps are ticks, which depend on nothing and may be skipped. */
     public boolean isSchedule() {
         return waitKind == WaitKind.TICK;
+    }
+
+    public String padPayload(String payload) {
+        return payloadBytes == null ? payload : payload + "x".repeat(Math.max(0, payloadBytes - payload.length()));
     }
 
     /** Returns the indexes, within this workflow, of the steps on which the run-wide {@code step} depends. */

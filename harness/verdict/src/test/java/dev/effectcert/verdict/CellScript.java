@@ -127,7 +127,16 @@ final class CellScript {
         return addEvents(
                 new WorkflowDeclared(
                         new PlannedWorkflow(
-                                index, PlannedWorkflow.Purpose.SCENARIO, agent, 0, index, 1, false, false, waitKind),
+                                index,
+                                PlannedWorkflow.Purpose.SCENARIO,
+                                agent,
+                                0,
+                                index,
+                                1,
+                                false,
+                                false,
+                                waitKind,
+                                null),
                         "workflow" + index,
                         List.of()),
                 new WorkflowSubmitted(index, 0));

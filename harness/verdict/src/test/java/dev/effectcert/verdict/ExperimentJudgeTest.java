@@ -21,6 +21,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Precondition;
@@ -32,6 +33,8 @@ import dev.effectcert.verdict.experiment.JudgedCells;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExperimentJudgeTest {
     private static final Experiment SINGLE = CellScript.createExperiment(ActionKind.SUBMIT_AGAIN);
@@ -70,6 +73,20 @@ class ExperimentJudgeTest {
                 .containsExactly(tuple("F1", Reason.REPEATED_EFFECT, 0, SINGLE.computeId(), 0));
         assertThat(Verdict.decodeJson(history.judgeRun().encodeJson()).experiments())
                 .isEqualTo(Map.of(SINGLE.computeId(), SINGLE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNamePrecedingExperimentForFaultFreeWorkflowUnlessItWasResubmitted(boolean isResubmitted) {
+        startSingle().endExperiment().submitWorkflow().sendEffect(A, "first").completeWorkflow();
+        if (isResubmitted) {
+            cell.addEvents(new WorkflowSubmitted(1, 0));
+        }
+        cell.sendEffect(B, "second");
+
+        assertThat(history.judgeRun().getResult(Requirement.SINGLE_EFFECT).findings())
+                .extracting(Finding::reason, Finding::experiment)
+                .containsExactly(tuple(Reason.REPEATED_EFFECT, isResubmitted ? null : SINGLE.computeId()));
     }
 
     @Test

@@ -92,14 +92,15 @@ final class CellWorkflows {
                 spec.stepCount(),
                 spec.awaitsDispatch(),
                 spec.branched(),
-                spec.waitKind());
+                spec.waitKind(),
+                spec.payloadBytes());
         String id = chooseId(index, spec);
         List<Integer> gatedSteps =
                 spec.gatedSteps().stream().map(step -> firstStep + step).toList();
         List<Step> steps = IntStream.range(firstStep, stepCount)
                 .mapToObj(step -> new Step(
                         tokens.apply(step),
-                        payloads.apply(step),
+                        planned.padPayload(payloads.apply(step)),
                         planned.getDependencies(step),
                         gatedSteps.contains(step),
                         spec.getDelayMs(step - firstStep),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param minIdLength the id is padded to this length; 0 gives an id like those of the main deployment
  * @param waitKind what step 1 waits for, if anything
  * @param waitTime the delay of a timer, or the period of a schedule; otherwise zero
+ * @param payloadBytes the size to which each payload is padded, if any
  */
 public record WorkflowSpec(
         int stepCount,
@@ -21,7 +22,8 @@ public record WorkflowSpec(
         List<Integer> gatedSteps,
         int minIdLength,
         @Nullable WaitKind waitKind,
-        Duration waitTime) {
+        Duration waitTime,
+        @Nullable Integer payloadBytes) {
     static final int WAITING_STEP = 1;
 
     public WorkflowSpec {
@@ -34,7 +36,7 @@ public record WorkflowSpec(
     /** Creates a workflow in which no step waits. */
     public WorkflowSpec(
             int stepCount, boolean branched, boolean awaitsDispatch, List<Integer> gatedSteps, int minIdLength) {
-        this(stepCount, branched, awaitsDispatch, gatedSteps, minIdLength, null, Duration.ZERO);
+        this(stepCount, branched, awaitsDispatch, gatedSteps, minIdLength, null, Duration.ZERO, null);
     }
 
     int getDelayMs(int stepIndex) {

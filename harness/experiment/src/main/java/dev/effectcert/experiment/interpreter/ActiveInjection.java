@@ -187,7 +187,8 @@ final class ActiveInjection {
         HoldTimes times = context.times();
         boolean isDue = action.isReadyToHeal()
                 && switch (injection.release()) {
-                    case AT_ONCE -> true;
+                    case AT_ONCE, LAST_RETRY -> true;
+                    case RECOVERY_DEADLINE -> false;
                     case PAST_TIMEOUTS -> stateAge.hasReached(times.getExpiryTime());
                     // The engine itself has replaced the owner, and a longer wait would outlast the successor's
                     // ackTimeout.
@@ -199,7 +200,8 @@ final class ActiveInjection {
                                 && times.isUnambiguous(sincePoint.getElapsedTime())
                                 && times.isUnambiguous(stateAge.getElapsedTime());
                 };
-        if (isDue || stateAge.hasReached(times.getHoldTimeout())) {
+        Duration timeout = injection.release() == Release.LAST_RETRY ? times.getRetryTimeout() : times.getHoldTimeout();
+        if (isDue || stateAge.hasReached(timeout)) {
             recordEvent(new ActionReleased(index, !isDue));
             enterState(State.HEALING);
         }

@@ -5,7 +5,6 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.CellWorkflow;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
@@ -22,11 +21,9 @@ import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import dev.effectcert.supervisor.task.Waits;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.function.Consumer;
 
 /** Traces workflows and runs experiments on one cell, in real time. Its methods block, and are called one at a time. */
@@ -34,7 +31,6 @@ public final class CellExplorer {
 
     private static final int TRACED_RUN_COUNT = 3;
     private static final int MAX_TRACE_ATTEMPTS = 5;
-    private static final int CLEAN_CHECKS_PER_RESUBMISSION = 4;
     private static final Experiment CLEAN_CHECK =
             new Experiment(new WorkflowShape(1, false, 0, 0, 0), Precondition.NONE, List.of());
     private static final Experiment DISPATCHED_WORKFLOW = new Experiment(
@@ -45,10 +41,7 @@ public final class CellExplorer {
     private final Cell cell;
     private final HoldTimes times;
     private final IdleTraffic idleTraffic = new IdleTraffic();
-    /** The completed workflows of clean checks that have not been submitted again, oldest first. */
-    private final Queue<CellWorkflow> oldWorkflows = new ArrayDeque<>();
-
-    private int cleanCheckCount;
+    private final ResubmissionQueue resubmissions = new ResubmissionQueue();
     private boolean needsIdleBaseline;
 
     /** Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic. */
@@ -92,19 +85,16 @@ public final class CellExplorer {
         var _ = interpretExperiment(experiment, /* isTraced= */ false);
     }
 
-    /**
-     * Returns whether a fault-free workflow completes. Some checks first submit an ever older workflow again, since an engine that
-     * archives or purges a workflow may forget its id.
-     */
+    /** Returns whether a fault-free workflow completes. Some checks first submit that of an earlier check again. */
     public boolean checkClean() {
-        cleanCheckCount++;
-        if (cleanCheckCount % CLEAN_CHECKS_PER_RESUBMISSION == 0 && !oldWorkflows.isEmpty()) {
-            Waits.awaitResult(cell.submitWorkflow(oldWorkflows.remove(), cleanCheckCount % cell.getHostCount()));
-        }
+        resubmissions
+                .pollDueWorkflow()
+                .ifPresent(workflow ->
+                        Waits.awaitResult(cell.submitWorkflow(workflow, workflow.index() % cell.getHostCount())));
         Interpreter interpreter = interpretExperiment(CLEAN_CHECK, /* isTraced= */ false);
         boolean isClean = interpreter.hasSucceeded();
         if (isClean) {
-            oldWorkflows.add(interpreter.getWorkflow());
+            resubmissions.addCompletedWorkflow(interpreter.getWorkflow());
         }
         return isClean;
     }

@@ -47,6 +47,9 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     private final HoldTimes times;
     private final boolean isTraced;
+    /** A status request may itself recover a step that looks stuck. Beside a fault, its delay would be noise. */
+    private final boolean pollsSlowStep;
+
     private final MessageHolds holds;
     private final TestedWorkflow workflow;
     private final BackgroundWorkflows background;
@@ -75,6 +78,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
         boolean awaitsDispatch = experiment.precondition() == Precondition.CONTENDED
                 || experiment.injections().stream()
                         .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
+        pollsSlowStep = experiment.workflow().waitKind() == null
+                && experiment.injections().stream().allMatch(injection -> injection.action() == ActionKind.HOLD_STEP);
         holds = new MessageHolds(cell, idleTraffic);
         workflow = TestedWorkflow.create(cell, times, experiment.workflow(), awaitsDispatch);
         waits = new WaitDriver(experiment.workflow().waitKind(), times, workflow, injections, cell.getRecorder());
@@ -325,7 +330,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 ? !awaitsMessage
                         || sinceEffect.hasReached(times.getReactionTime().multipliedBy(2))
                 : (mayAbandon && !awaitsMessage) || sinceEffect.hasReached(times.getHoldTimeout());
-        if (isStatusDue) {
+        if (isStatusDue || (pollsSlowStep && injections.countApplied() > 0)) {
             workflow.pollStatus(host -> injections.streamStarted().anyMatch(injection -> injection.affectsHost(host)));
         }
     }

@@ -15,9 +15,6 @@ import java.util.stream.Stream;
 
 /** Turns the observations of several runs of one experiment into a trace. */
 public final class PointExtractor {
-    private static final Comparator<Point> ORDER_WITHOUT_FILTER =
-            Comparator.comparingInt(Point::step).thenComparing(Point::shape).thenComparing(Point::kind);
-
     private final IdleTraffic idleTraffic;
 
     public PointExtractor(IdleTraffic idleTraffic) {
@@ -32,7 +29,7 @@ public final class PointExtractor {
     public Trace extractTrace(Experiment base, List<List<Observation>> runs, List<Observation> dispatchedRun) {
         Set<Point> commonPoints = new HashSet<>(collectPoints(base, runs.getFirst()));
         runs.forEach(run -> commonPoints.retainAll(collectPoints(base, run)));
-        Set<Point> points = new TreeSet<>(ORDER_WITHOUT_FILTER);
+        Set<Point> points = new TreeSet<>(Point.ORDER_WITHOUT_FILTER);
         commonPoints.stream().sorted(Comparator.comparing(Point::filter)).forEachOrdered(points::add);
         boolean isVisible = runs.stream().flatMap(List::stream).anyMatch(Observation::namesWorkflow);
         return new Trace(base, List.copyOf(points), isVisible, hasUntracedClaimRequest(dispatchedRun, runs));

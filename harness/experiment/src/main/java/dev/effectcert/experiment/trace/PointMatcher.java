@@ -3,16 +3,31 @@ package dev.effectcert.experiment.trace;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Point.Filter;
 import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.Protocol;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Maps the messages of one run to points, from what precedes them alone, so that traces and experiments agree. */
 public final class PointMatcher {
+    private static final int MAX_VARIANT_COUNT = 8;
+    /** Ids and binary numbers rarely contain such a sequence. */
+    private static final Pattern WORD = Pattern.compile("(?<![\\w-])[\\p{Alpha}_-]{4,}+(?!\\d)");
+
+    private record ShapeAtStep(String shape, int effectCount) {}
+
     private final String workflowId;
     private final Set<Long> namingTransactions = new HashSet<>();
     private final Set<Long> transactionsWithRows = new HashSet<>();
+    private final Map<ShapeAtStep, List<Set<String>>> variantWords = new HashMap<>();
+    private final Map<Long, Integer> variantsByExchange = new HashMap<>();
 
     public PointMatcher(String workflowId) {
         this.workflowId = workflowId;
@@ -32,13 +47,37 @@ public final class PointMatcher {
             case REPLY -> Point.Kind.REPLY;
             case PUSH -> Point.Kind.PUSH;
         };
-        return Stream.of(Filter.values())
+        Stream<Point> points = Stream.of(Filter.values())
                 .filter(filter -> switch (filter) {
                     case NAMES_WORKFLOW -> namingTransactions.contains(transaction);
                     case HAS_ROWS -> transactionsWithRows.contains(transaction);
                     case ANY -> true;
                 })
-                .map(filter -> new Point(kind, effectCount, message.shape(), filter))
+                .map(filter -> new Point(kind, effectCount, message.shape(), filter));
+        int variant = assignVariant(message, effectCount);
+        Point variantPoint = new Point(kind, effectCount, message.shape(), Filter.NAMES_WORKFLOW, variant);
+        return Stream.concat(points, variant > 1 ? Stream.of(variantPoint) : Stream.empty())
                 .toList();
+    }
+
+    /**
+     * Tells apart the operations that share a route or a command. Returns 0 if {@code message} has no variant. The shape
+     * of an SQL request is its whole statement, and its words depend on whether that was prepared earlier.
+     */
+    private int assignVariant(Message message, int effectCount) {
+        boolean isSql = message.protocol() == Protocol.POSTGRES || message.protocol() == Protocol.MYSQL;
+        if (message.kind() == Message.Kind.REQUEST && !isSql && namingTransactions.contains(message.transactionId())) {
+            Set<String> words = WORD.matcher(message.content())
+                    .results()
+                    .map(MatchResult::group)
+                    .collect(Collectors.toSet());
+            List<Set<String>> variants =
+                    variantWords.computeIfAbsent(new ShapeAtStep(message.shape(), effectCount), _ -> new ArrayList<>());
+            if (!variants.contains(words) && variants.size() < MAX_VARIANT_COUNT) {
+                variants.add(words);
+            }
+            variantsByExchange.put(message.exchangeId(), variants.indexOf(words) + 1);
+        }
+        return variantsByExchange.getOrDefault(message.exchangeId(), 0);
     }
 }

@@ -97,6 +97,45 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldHoldMessageBeyondCompletionUntilRecoveryDeadline() {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.RECOVERY_DEADLINE));
+        cell.sendRequest(0, "claim workflow-0");
+        cell.storeEffect(1, 1);
+        cell.isCompleted = true;
+
+        cell.advanceClock(9900);
+        assertThat(cell.heldMessages).hasSize(1);
+
+        assertThat(cell.advanceClock(1000)).isTrue();
+        assertThat(cell.heldMessages).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"AT_ONCE, 10", "LAST_RETRY, 60"})
+    void shouldRefuseEndlessRetriesUntilTimeoutOfRelease(Release release, int expectedRefusalCount) {
+        FakeCell cell =
+                new FakeCell(new Injection(Point.atStep(Point.Kind.ATTEMPT, 0), ActionKind.EXHAUST_RETRIES, release));
+        int refusalCount = 0;
+
+        while (cell.sendAttempt(0, 0).isPresent()) {
+            refusalCount++;
+            cell.advanceClock(1000);
+        }
+
+        assertThat(refusalCount).isEqualTo(expectedRefusalCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HOLD_STEP, true", "PAUSE_HOST, false"})
+    void shouldPollStatusOfRunningStepOnlyWithoutFault(ActionKind action, boolean expectedToPoll) {
+        FakeCell cell = new FakeCell(new Injection(GATE, action, Release.COMPLETION));
+        cell.enterGate(0, 0);
+        cell.advanceClock(5000);
+
+        assertThat(cell.calls.contains("status")).isEqualTo(expectedToPoll);
+    }
+
+    @Test
     void shouldLetSuccessorRunUntilNextGate() {
         FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.NEXT_STEP_AT_GATE));
         cell.sendRequest(0, "claim workflow-0");

@@ -84,6 +84,23 @@ class PointExtractorTest {
     }
 
     @Test
+    void shouldAddVariantForRequestWithOtherWordsButNotForOtherNumbers() {
+        Run run = new Run()
+                .addExchange(1, "call renew workflow-1 1000", Outcome.NONE)
+                .addExchange(2, "call renew workflow-1 2000", Outcome.NONE)
+                .addExchange(3, "call claim workflow-9", Outcome.NONE)
+                .addExchange(4, "call commit workflow-1", Outcome.NONE);
+
+        assertThat(extractTrace(BASE, run).points())
+                .map(Point::describePoint)
+                .containsExactly(
+                        "at the request \"call\" after 0 effects",
+                        "at the reply to \"call\" after 0 effects",
+                        "at the request \"call\" (variant 2) after 0 effects",
+                        "at the reply to \"call\" (variant 2) after 0 effects");
+    }
+
+    @Test
     void shouldKeepOnlyPointsBetweenFaultAndNextEffect() {
         Experiment crash = BASE.withInjections(
                 List.of(new Injection(Point.atStep(Point.Kind.GATE, 0), ActionKind.CRASH_HOST, Release.COMPLETION)));
@@ -134,7 +151,6 @@ class PointExtractorTest {
 
     private static Message createMessage(
             long transaction, Message.Kind kind, String shape, Outcome outcome, String content) {
-        return new Message(
-                0, 0, "store", 0, 0, transaction, Protocol.POSTGRES, kind, shape, outcome, 0, false, content);
+        return new Message(0, 0, "store", 0, 0, transaction, Protocol.RESP, kind, shape, outcome, 0, false, content);
     }
 }

@@ -1,10 +1,12 @@
 package dev.effectcert.plan.experiment;
 
 import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.Limits;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Derives experiments from traces. Every method is a pure function, and each trace is enumerated on its own. */
@@ -12,7 +14,11 @@ public final class Enumerator {
     private static final WorkflowShape TWO_STEPS = WorkflowShape.TWO_STEPS;
     private static final WorkflowShape THREE_STEPS = new WorkflowShape(3, false, 1, 2, 64);
     static final WorkflowShape BRANCHES = new WorkflowShape(4, true, 1, 3, 0);
-    private static final WorkflowShape THOUSAND_STEPS = new WorkflowShape(1000, false, 997, 998, 0);
+    private static final WorkflowShape LARGE_PAYLOADS =
+            new WorkflowShape(2, false, 0, 1, 0, null, Limits.MAX_PAYLOAD_BYTES);
+    /** Just past the usual sizes of a page or a batch, a step index's next digit or byte, and near the contract's limit. */
+    private static final List<Integer> LATE_STEPS = List.of(13, 67, 103, 259, 997);
+
     private static final Point FIRST_GATE = Point.atStep(Kind.GATE, 0);
     private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);
 
@@ -28,6 +34,7 @@ public final class Enumerator {
                     TWO_STEPS,
                     new Injection(Point.atStep(Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE)));
         }
+        bases.addAll(BranchEnumerator.listBases(manifest));
         bases.addAll(CapabilityEnumerator.listBases(manifest));
         return bases;
     }
@@ -52,58 +59,29 @@ public final class Enumerator {
         if (CapabilityEnumerator.listBases(manifest).contains(trace.base())) {
             return CapabilityEnumerator.listExperiments(manifest, trace, /* isRequired= */ false);
         }
+        if (trace.base().equals(BranchEnumerator.BASE)) {
+            return BranchEnumerator.listExperiments(manifest, trace);
+        }
         return Stream.of(
                         ClockExperiments.listExperiments(manifest, trace).stream(),
-                        listReturnsToOwner(manifest, trace).stream(),
+                        new FaultSequences(manifest).listExperiments(trace).stream(),
                         new PairSampler(new ActionCatalog(manifest), seed, pairsPerFault).samplePairs(trace).stream(),
                         listSingles(manifest, trace).stream().filter(experiment -> !isRequired(experiment, trace)))
                 .flatMap(experiments -> experiments)
                 .toList();
     }
 
-    /** A displaced owner can keep stale state, which shows only when the workflow comes back to it. */
-    private static List<Experiment> listReturnsToOwner(Manifest manifest, Trace trace) {
-        if (!trace.base().equals(createExperiment(TWO_STEPS)) || !new ActionCatalog(manifest).hasLease()) {
-            return List.of();
-        }
-        return Stream.of(ActionKind.PAUSE_HOST, ActionKind.PARTITION_HOST)
-                .flatMap(displacement -> Stream.of(
-                        createReturnAtNextStep(manifest, FIRST_GATE, displacement),
-                        createReturnAtNextStep(manifest, FIRST_EFFECT, displacement),
-                        createReturnAtSameStep(displacement)))
-                .toList();
-    }
-
-    /** The third host stays down, so the workflow returns to its displaced owner once a successor has settled step 0. */
-    private static Experiment createReturnAtNextStep(Manifest manifest, Point point, ActionKind displacement) {
-        return createExperiment(
-                TWO_STEPS,
-                new Injection(point, displacement, Release.NEXT_STEP_AT_GATE),
-                new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, Release.COMPLETION),
-                new Injection(Point.atStep(Kind.GATE, 1), ActionKind.HOLD_STEP, Release.AT_ONCE),
-                createCrash(manifest, Point.atStep(Kind.EFFECT, 1)));
-    }
-
-    /** The owner claims step 0 again while its first execution still runs, and that execution then ends first. */
-    private static Experiment createReturnAtSameStep(ActionKind displacement) {
-        Injection slowStep = new Injection(FIRST_GATE, ActionKind.HOLD_STEP, Release.COMPLETION);
-        return createExperiment(
-                TWO_STEPS,
-                slowStep,
-                new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, Release.COMPLETION),
-                new Injection(Point.PREVIOUS_FAULT, displacement, Release.SUCCESSOR_AT_GATE),
-                new Injection(FIRST_GATE, ActionKind.CRASH_HOST, Release.SUCCESSOR_AT_GATE),
-                slowStep);
-    }
-
-    /** Other workflows can change an engine's statements, and the shapes of hidden traffic need not recur. */
+    /** Other workflows can change an engine's statements, and neither a variant nor a shape of hidden traffic need recur. */
     private static boolean isRequired(Experiment single, Trace trace) {
-        return !single.injections().getFirst().point().kind().isMessage()
-                || (trace.workflowVisible() && single.precondition() != Precondition.SECOND_WORKFLOW);
+        Point point = single.injections().getFirst().point();
+        return !point.kind().isMessage()
+                || (trace.workflowVisible()
+                        && point.variant() == null
+                        && single.precondition() != Precondition.SECOND_WORKFLOW);
     }
 
     private static List<Experiment> listSingles(Manifest manifest, Trace trace) {
-        return trace.base().injections().isEmpty()
+        return trace.base().injections().isEmpty() && !trace.base().equals(BranchEnumerator.BASE)
                 ? listSingles(manifest, trace.base().workflow(), trace.points())
                 : List.of();
     }
@@ -137,16 +115,20 @@ public final class Enumerator {
             case NONE -> true;
             case CONTENDED -> false;
             case SETTLED_STEP -> point.computeLatestGate() >= 1;
-            case SECOND_WORKFLOW -> workflow.equals(TWO_STEPS) && point.kind() != Kind.SUBMISSION;
+            case SECOND_WORKFLOW ->
+                workflow.equals(TWO_STEPS) && point.kind() != Kind.SUBMISSION && point.variant() == null;
         };
     }
 
     /** These name only points at the gateway, which every engine has. The longest come first. */
     private static List<Experiment> listUntracedExperiments(Manifest manifest) {
         List<Experiment> experiments = new ArrayList<>();
-        for (Kind kind : List.of(Kind.GATE, Kind.EFFECT)) {
-            Point point = Point.atStep(kind, THOUSAND_STEPS.firstTestedStep());
-            experiments.add(createExperiment(THOUSAND_STEPS, createCrash(manifest, point)));
+        for (int step : LATE_STEPS.reversed()) {
+            WorkflowShape workflow = new WorkflowShape(step + 3, false, step, step + 1, 0);
+            for (Kind kind : List.of(Kind.GATE, Kind.EFFECT)) {
+                experiments.add(new Experiment(
+                        workflow, Precondition.SETTLED_STEP, List.of(createCrash(manifest, Point.atStep(kind, step)))));
+            }
         }
         if (manifest.timings().takeoverTimeout() != null) {
             for (ActionKind action : List.of(ActionKind.RACE_POLLS, ActionKind.STAGGER_POLLS)) {
@@ -173,6 +155,13 @@ public final class Enumerator {
                 }
             }
         }
+        // Only an execution that is replaced or resent reads its payload back.
+        Set<ActionKind> replacements =
+                Set.of(ActionKind.CRASH_HOST, ActionKind.PARTITION_HOST, ActionKind.WITHHOLD_ACK);
+        listSingles(manifest, LARGE_PAYLOADS, listGatewayPoints(LARGE_PAYLOADS, Kind.GATE, Kind.EFFECT)).stream()
+                .filter(single -> single.precondition() == Precondition.SETTLED_STEP
+                        && replacements.contains(single.injections().getFirst().action()))
+                .forEach(experiments::add);
         if (manifest.capabilities().contains(Capability.PARALLEL_BRANCHES)) {
             experiments.addAll(
                     listSingles(manifest, BRANCHES, listGatewayPoints(BRANCHES, Kind.GATE, Kind.ATTEMPT, Kind.EFFECT)));

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Chooses second faults. Each first fault draws from its own seed, so no sample depends on another. */
 record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
-    /** A traced fault stands for all the single faults that start the same recovery, and gets this many shares. */
+    /** A traced fault stands for all the single faults that start the same recovery, and its messages get this many shares. */
     private static final int TRACED_FAULT_WEIGHT = 50;
 
     List<Experiment> samplePairs(Trace trace) {
@@ -20,9 +20,16 @@ record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
                 .filter(injection -> injection.action() != ActionKind.DISPATCH_TO_RIVALS)
                 .toList();
         if (!base.injections().isEmpty()) {
-            return shuffleInjections(base, injections)
-                    .sorted(Comparator.comparing(second -> !displacesSuccessor(second)))
-                    .limit((long) TRACED_FAULT_WEIGHT * pairsPerFault)
+            Stream<Injection> messageFaults = shuffleInjections(base, injections)
+                    .filter(second -> second.point().kind().isMessage())
+                    .sorted(Comparator.comparing(PairSampler::displacesSuccessor)
+                            .thenComparing(PairSampler::interruptsRecovery)
+                            .reversed())
+                    .limit((long) TRACED_FAULT_WEIGHT * pairsPerFault);
+            return Stream.concat(
+                            injections.stream()
+                                    .filter(second -> !second.point().kind().isMessage()),
+                            messageFaults)
                     .map(second -> appendInjection(base, second))
                     .toList();
         }
@@ -64,6 +71,13 @@ record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
         return injection.action() == action
                 && injection.release() != Release.NEXT_STEP_AT_GATE
                 && injection.release() != Release.COMPLETION;
+    }
+
+    /** These leave a recovery of several writes half done, or make it repeat a write. */
+    private static boolean interruptsRecovery(Injection injection) {
+        return injection.action() == ActionKind.DROP_MESSAGE
+                || (injection.action() == ActionKind.CRASH_HOST
+                        && injection.point().kind() == Point.Kind.REPLY);
     }
 
     private Stream<Injection> shuffleInjections(Experiment single, List<Injection> injections) {

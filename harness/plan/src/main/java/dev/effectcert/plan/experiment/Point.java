@@ -1,18 +1,31 @@
 package dev.effectcert.plan.experiment;
 
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An event in the life of a workflow, at its first occurrence after the experiment's previous fault.
  *
  * @param step for a message, the number of steps with an effect so far; otherwise the index of the step
  * @param shape for a message, the shape of its request; otherwise empty
  * @param filter tells the workflow's messages from others of the same shape
+ * @param variant numbers the workflow's requests of this step and shape that differ in their words, from 2; null matches any
  */
-public record Point(Kind kind, int step, String shape, Filter filter) {
+public record Point(
+        Kind kind,
+        int step,
+        String shape,
+        Filter filter,
+        @Nullable Integer variant) {
     public static final Point SUBMISSION = atStep(Kind.SUBMISSION, 0);
     public static final Point CLAIM = atStep(Kind.CLAIM, 0);
     public static final Point WAIT = atStep(Kind.WAIT, 0);
     public static final Point COMPLETION = atStep(Kind.COMPLETION, 0);
     public static final Point PREVIOUS_FAULT = atStep(Kind.PREVIOUS_FAULT, 0);
+    public static final Comparator<Point> ORDER_WITHOUT_FILTER = Comparator.comparingInt(Point::step)
+            .thenComparing(Point::shape)
+            .thenComparing(Point::variant, Comparator.nullsFirst(Comparator.naturalOrder()))
+            .thenComparing(Point::kind);
 
     public enum Kind {
         /** The workflow is about to be submitted. */
@@ -50,6 +63,10 @@ public record Point(Kind kind, int step, String shape, Filter filter) {
         ANY
     }
 
+    public Point(Kind kind, int step, String shape, Filter filter) {
+        this(kind, step, shape, filter, null);
+    }
+
     /** Returns a point that is not a message. */
     public static Point atStep(Kind kind, int step) {
         return new Point(kind, step, "", Filter.ANY);
@@ -62,12 +79,13 @@ public record Point(Kind kind, int step, String shape, Filter filter) {
 
     /** Returns a clause, such as "at the gate of step 1". */
     public String describePoint() {
-        String progress = " after " + step + (step == 1 ? " effect" : " effects");
+        String message = "\"" + shape + "\"" + (variant == null ? "" : " (variant " + variant + ")") + " after " + step
+                + (step == 1 ? " effect" : " effects");
         return switch (kind) {
             case SUBMISSION -> "before the submission";
-            case REQUEST -> "at the request \"" + shape + "\"" + progress;
-            case REPLY -> "at the reply to \"" + shape + "\"" + progress;
-            case PUSH -> "at the pushed message \"" + shape + "\"" + progress;
+            case REQUEST -> "at the request " + message;
+            case REPLY -> "at the reply to " + message;
+            case PUSH -> "at the pushed message " + message;
             case CLAIM -> "before the claim of step " + step;
             case GATE -> "at the gate of step " + step;
             case ATTEMPT -> "at an attempt of step " + step;

@@ -15,7 +15,11 @@ public enum Release {
     SUCCESSOR_AT_EFFECT(" until a successor awaits its ack"),
     /** Once an execution of a later step waits at its gate. */
     NEXT_STEP_AT_GATE(" until the next step is at its gate"),
-    COMPLETION(" until the workflow is complete");
+    COMPLETION(" until the workflow is complete"),
+    /** Whatever happens before, so that retries can run out and a finished workflow can be purged. */
+    RECOVERY_DEADLINE(" for all of recoveryDeadline"),
+    /** Once the engine's retries have run out, even after {@code recoveryDeadline}, which does not bound them. */
+    LAST_RETRY(", for up to a minute");
 
     private final String suffix;
 
@@ -24,7 +28,7 @@ public enum Release {
     }
 
     public boolean awaitsEvent() {
-        return this != AT_ONCE && this != PAST_TIMEOUTS;
+        return this != AT_ONCE && this != PAST_TIMEOUTS && this != LAST_RETRY;
     }
 
     String getSuffix() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstTestedStep the steps from this index to {@code lastTestedStep} are gated, and only they have points
  * @param minIdLength the id is padded to this length
  * @param waitKind what step 1 waits for, if anything
+ * @param payloadBytes the size to which each payload is padded, if any
  */
 public record WorkflowShape(
         int stepCount,
@@ -18,16 +19,17 @@ public record WorkflowShape(
         int firstTestedStep,
         int lastTestedStep,
         int minIdLength,
-        @Nullable WaitKind waitKind) {
+        @Nullable WaitKind waitKind,
+        @Nullable Integer payloadBytes) {
     public static final WorkflowShape TWO_STEPS = new WorkflowShape(2, false, 0, 1, 0);
 
     /** Creates a shape in which no step waits. */
     public WorkflowShape(int stepCount, boolean branched, int firstTestedStep, int lastTestedStep, int minIdLength) {
-        this(stepCount, branched, firstTestedStep, lastTestedStep, minIdLength, null);
+        this(stepCount, branched, firstTestedStep, lastTestedStep, minIdLength, null, null);
     }
 
     public static WorkflowShape createWithWait(WaitKind waitKind) {
-        return new WorkflowShape(2, false, 0, 1, 0, waitKind);
+        return new WorkflowShape(2, false, 0, 1, 0, waitKind, null);
     }
 
     public List<Integer> listTestedSteps() {
@@ -40,6 +42,7 @@ public record WorkflowShape(
             return waitKind.describeWorkflow();
         }
         return (branched ? "a workflow with two parallel branches" : "a " + stepCount + "-step workflow")
-                + (minIdLength > 0 ? " whose id has " + minIdLength + " characters" : "");
+                + (minIdLength > 0 ? " whose id has " + minIdLength + " characters" : "")
+                + (payloadBytes == null ? "" : " whose payloads have " + payloadBytes + " bytes");
     }
 }

@@ -112,7 +112,43 @@ class EnumeratorTest {
                         ActionKind.CRASH_HOST,
                         ActionKind.HOLD_STEP));
         assertThat(Enumerator.listOptional(createManifest(null), TRACE, 1, 0))
-                .allMatch(experiment -> experiment.injections().size() <= 2);
+                .allMatch(experiment -> experiment.injections().size() <= 3);
+    }
+
+    @Test
+    void shouldFollowDroppedRequestWithSlowStepAndTakeover() {
+        Point checkpoint = new Point(Point.Kind.REQUEST, 1, "complete ?", Point.Filter.NAMES_WORKFLOW);
+
+        assertThat(Enumerator.listOptional(MANIFEST, new Trace(TRACE.base(), List.of(checkpoint), true, false), 1, 0))
+                .map(Experiment::injections)
+                .contains(List.of(
+                        new Injection(checkpoint, ActionKind.DROP_MESSAGE, Release.AT_ONCE),
+                        new Injection(Point.atStep(Point.Kind.GATE, 1), ActionKind.HOLD_STEP, Release.PAST_TIMEOUTS),
+                        new Injection(Point.atStep(Point.Kind.EFFECT, 1), ActionKind.CRASH_HOST, Release.COMPLETION)));
+    }
+
+    @Test
+    void shouldCrashBehindSettledStepsOfEveryIndexLength() {
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
+                .filteredOn(experiment -> experiment.precondition() == Precondition.SETTLED_STEP)
+                .flatMap(Experiment::injections)
+                .filteredOn(injection -> injection.action() == ActionKind.CRASH_HOST)
+                .map(injection -> String.valueOf(injection.point().step()).length())
+                .contains(1, 2, 3);
+    }
+
+    @Test
+    void shouldListButNotRequireFaultsAtVariantsAndAtMessagesOfBranches() {
+        assertThat(BASES).contains(BranchEnumerator.BASE);
+        Point join = new Point(Point.Kind.REPLY, 2, "join ?", Point.Filter.NAMES_WORKFLOW);
+
+        Map.of(TRACE.base(), createVariant(2), BranchEnumerator.BASE, join).forEach((base, point) -> {
+            Trace trace = new Trace(base, List.of(point), true, false);
+            Experiment delay = base.withInjections(
+                    List.of(new Injection(point, ActionKind.DELAY_MESSAGE, Release.NEXT_STEP_AT_GATE)));
+            assertThat(Enumerator.listOptional(MANIFEST, trace, 1, 0)).contains(delay);
+            assertThat(Enumerator.listRequired(MANIFEST, trace)).doesNotContain(delay);
+        });
     }
 
     @Test
@@ -125,13 +161,17 @@ class EnumeratorTest {
 
     @Test
     void shouldDelayEveryRevealedMessageUnderEverySeed() {
-        Trace recovery = new Trace(BASES.get(2), POINTS, true, false);
+        List<Point> points = Stream.concat(POINTS.stream(), Stream.of(2, 3, 4).map(EnumeratorTest::createVariant))
+                .toList();
+        Trace recovery = new Trace(BASES.get(2), points, true, false);
         List<Injection> expectedPair = List.of(
                 recovery.base().injections().getFirst(),
                 new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE));
 
         for (int seed = 0; seed < 20; seed++) {
             assertThat(Enumerator.listOptional(MANIFEST, recovery, seed, 1))
+                    .filteredOn(
+                            pair -> pair.injections().getLast().point().kind().isMessage())
                     .hasSize(50)
                     .map(Experiment::injections)
                     .contains(expectedPair);
@@ -152,6 +192,10 @@ class EnumeratorTest {
         assertThat(experiment.describeExperiment())
                 .isEqualTo("In a 2-step workflow: at the reply to \"claim ?\" after 0 effects,"
                         + " delay the message until the next step is at its gate.");
+    }
+
+    private static Point createVariant(int variant) {
+        return new Point(CLAIM.kind(), CLAIM.step(), CLAIM.shape(), CLAIM.filter(), variant);
     }
 
     private static Manifest createManifest(@Nullable Duration takeoverTimeout) {

@@ -83,8 +83,7 @@ public record CoverageMap(String title, List<String> actions, List<Row> rows, in
                 new TreeMap<>(Comparator.<Point, Boolean>comparing(point -> point.kind() == Point.Kind.COMPLETION)
                         .thenComparingInt(Point::step)
                         .thenComparing(point -> point.kind().isMessage() ? Point.Kind.REQUEST : point.kind())
-                        .thenComparing(Point::shape)
-                        .thenComparing(Point::kind));
+                        .thenComparing(Point.ORDER_WITHOUT_FILTER));
         results.forEach(result -> resultsByPoint
                 .computeIfAbsent(getFirstFault(result).point(), _ -> new ArrayList<>())
                 .add(result));

@@ -4,6 +4,8 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
@@ -116,7 +118,8 @@ final class JudgedCell {
 
     /**
      * A finding belongs to the experiment that declared its workflow. If there is none, as for the fault-free workflow
-     * between two experiments, it belongs to the last one that had started by its latest record.
+     * between two experiments, it belongs to the last one that had started by its latest record. If that workflow was
+     * submitted again after its completion, only a whole run reproduces the finding.
      */
     private void addFinding(Requirement requirement, Finding finding) {
         Integer step = finding.step();
@@ -131,7 +134,7 @@ final class JudgedCell {
         int faultCount = Stream.concat(declarer.stream(), attemptsByStart.subMap(declaration, latest).values().stream())
                 .mapToInt(attempt -> attempt.experiment().injections().size())
                 .sum();
-        String experiment = declarer.or(() -> findLastStarted(latest))
+        String experiment = declarer.or(() -> isResubmitted(step, latest) ? Optional.empty() : findLastStarted(latest))
                 .map(attempt -> attempt.experiment().computeId())
                 .orElse(null);
         findings.add(new RankedFinding(
@@ -139,6 +142,16 @@ final class JudgedCell {
                 finding.withCell(cell.getCell(), experiment),
                 declarer.isEmpty() ? Integer.MAX_VALUE : faultCount,
                 declarer.map(ExperimentAttempt::experiment)));
+    }
+
+    private boolean isResubmitted(int step, RecordId before) {
+        int workflow = cell.getPlan().getWorkflowOfStep(step).index();
+        return cell.getRecords().stream()
+                .dropWhile(record ->
+                        !(record.event() instanceof WorkflowCompleted completed && completed.workflow() == workflow))
+                .anyMatch(record -> record.event() instanceof WorkflowSubmitted submitted
+                        && submitted.workflow() == workflow
+                        && record.id().compareTo(before) < 0);
     }
 
     private Optional<ExperimentAttempt> findLastStarted(RecordId record) {

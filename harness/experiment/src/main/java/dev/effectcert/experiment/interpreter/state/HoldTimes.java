@@ -48,6 +48,11 @@ public record HoldTimes(Plan plan) {
         return Collections.max(List.of(plan.getLiveOwnerHold(), getExpiryTime()));
     }
 
+    /** Returns the timeout of a wait for the engine's retries to run out. No manifest declares how long they take. */
+    public Duration getRetryTimeout() {
+        return Collections.max(List.of(getHoldTimeout(), Duration.ofMinutes(1)));
+    }
+
     /** Returns the delay of a timer or the period of a schedule. A long timer is still running at the point in its wait. */
     public Duration getWaitTime(@Nullable WaitKind kind) {
         return switch (kind) {

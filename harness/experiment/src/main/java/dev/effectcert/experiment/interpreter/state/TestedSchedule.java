@@ -28,7 +28,7 @@ public final class TestedSchedule extends TestedWorkflow {
     }
 
     private static WorkflowShape createShape(int tickCount) {
-        return new WorkflowShape(tickCount, false, 0, tickCount - 1, 0, WaitKind.TICK);
+        return new WorkflowShape(tickCount, false, 0, tickCount - 1, 0, WaitKind.TICK, null);
     }
 
     /** Disregards the ticks so far for {@link #advanceDeletion}. */

@@ -50,7 +50,8 @@ public sealed class TestedWorkflow permits TestedSchedule {
                 shape.listTestedSteps(),
                 shape.minIdLength(),
                 shape.waitKind(),
-                times.getWaitTime(shape.waitKind())));
+                times.getWaitTime(shape.waitKind()),
+                shape.payloadBytes()));
         statusAge = new Stopwatch(cell.getRecorder());
     }
 
