@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Event;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExperimentJudgeTest {
@@ -130,6 +132,24 @@ class ExperimentJudgeTest {
 
         startSingle().advanceTime(1000).addEvents(new HostStalled(B, STALL_NS)).endExperiment();
         assertThat(history.judgeReasons()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"997, true, 0", "997, false, 1", "0, true, 1"})
+    void shouldKeepAttemptWhoseHostStalledOnlyBeforeItsTestedSteps(
+            int firstTestedStep, boolean stallsBeforeGate, int expectedDiscardCount) {
+        WorkflowShape shape = new WorkflowShape(1000, false, firstTestedStep, 998, 0);
+        HostStalled stall = new HostStalled(B, STALL_NS);
+        GateEntered entry = new GateEntered(0, A, "first0");
+        cell.startExperiment(new Experiment(shape, Precondition.NONE, SINGLE.injections()))
+                .addEvents(stallsBeforeGate ? stall : entry)
+                .addEvents(stallsBeforeGate ? entry : stall)
+                .submitAgain(0)
+                .sendEffect(A, "first")
+                .endExperiment();
+
+        assertThat(history.judgeRun().coverage().experiments().discardedAttempts())
+                .isEqualTo(expectedDiscardCount);
     }
 
     @Test

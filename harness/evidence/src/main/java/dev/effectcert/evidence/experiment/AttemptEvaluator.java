@@ -5,6 +5,7 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -61,9 +62,23 @@ final class AttemptEvaluator {
             return false;
         }
         return period.status() == Status.LAB_NOISE
-                || records.stream()
-                        .noneMatch(
-                                record -> record.event() instanceof PointReached && record.timeNs() <= period.endNs());
+                || (period.endNs() > findTestStartNs()
+                        && records.stream()
+                                .noneMatch(record ->
+                                        record.event() instanceof PointReached && record.timeNs() <= period.endNs()));
+    }
+
+    /**
+     * The steps before the first tested one only prepare the workflow. Storing a long workflow can stall a host in every
+     * attempt, and the first gate entry shows that the engine has continued.
+     */
+    private long findTestStartNs() {
+        return records.stream()
+                .takeWhile(record -> !(record.event() instanceof PointReached))
+                .filter(record -> experiment.workflow().firstTestedStep() > 0 && record.event() instanceof GateEntered)
+                .findFirst()
+                .orElse(records.getFirst())
+                .timeNs();
     }
 
     private ExperimentAttempt evaluateInjections() {
