@@ -2,6 +2,7 @@ name: bullmq
 version: 6.9.14
 guarantee: effectively-once
 files: [host.js, effectcert.js, package.json, node_modules]
+capabilities: [step-retries, timers, schedules]
 timings:
   # A lock lasts 3 s, and is renewed when it is 250 to 500 ms old.
   takeoverTimeout: 2s
