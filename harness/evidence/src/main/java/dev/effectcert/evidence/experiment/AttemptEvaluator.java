@@ -123,7 +123,7 @@ final class AttemptEvaluator {
     private static Class<? extends Event> getProofType(ActionKind action) {
         return switch (action) {
             case DELAY_MESSAGE, RACE_POLLS, STAGGER_POLLS -> MessageHeld.class;
-            case DROP_MESSAGE, RESET_CONNECTIONS -> ConnectionsReset.class;
+            case DROP_MESSAGE, DROP_NEXT_REQUESTS, RESET_CONNECTIONS -> ConnectionsReset.class;
             case CRASH_HOST,
                     STOP_HOST,
                     STOP_HOST_BEFORE_ACK,

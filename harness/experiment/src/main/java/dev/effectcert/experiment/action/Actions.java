@@ -21,6 +21,7 @@ public final class Actions {
         return switch (kind) {
             case DELAY_MESSAGE -> new DelayMessage(context);
             case DROP_MESSAGE -> new DropMessage(context);
+            case DROP_NEXT_REQUESTS -> new DropNextRequests(context);
             case RACE_POLLS -> new RacePolls(context, /* isStaggered= */ false);
             case STAGGER_POLLS -> new RacePolls(context, /* isStaggered= */ true);
             case CRASH_HOST -> new ProcessFault(context.injectFault(Fault.Kind.CRASH, null));

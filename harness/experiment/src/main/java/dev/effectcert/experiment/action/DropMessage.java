@@ -14,9 +14,11 @@ final class DropMessage implements Action {
 
     @Override
     public Decision interceptMessage(Message message) {
-        if (!context.trigger().isMessage(message)) {
-            return Decision.PASS;
-        }
+        return context.trigger().isMessage(message) ? recordDrop(context) : Decision.PASS;
+    }
+
+    /** Returns the decision that the interceptor must give for a message of the host at the point. */
+    static Decision recordDrop(ActionContext context) {
         context.cell()
                 .getRecorder()
                 .recordEvent(new ConnectionsReset(context.trigger().sender(), 1, 0));

@@ -14,6 +14,7 @@ import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Release;
 import java.time.Duration;
@@ -209,7 +210,12 @@ final class ActiveInjection {
 
     /** A later repeat of a step that nobody holds needs no wait here: the cell runs until the quiet window has passed. */
     private Duration getObservationTime() {
-        boolean hasLiveOwner = context.background().isHoldingGates()
+        // A late write can end the successor's lease, which only a third claim would show.
+        boolean followsLateMessage = injection.action() == ActionKind.DELAY_MESSAGE
+                && injection.release() == Release.SUCCESSOR_AT_GATE
+                && awaitedGate != null;
+        boolean hasLiveOwner = followsLateMessage
+                || context.background().isHoldingGates()
                 || (!injection.release().awaitsEvent()
                         && action.holdsOwners()
                         && ownerGates.stream()

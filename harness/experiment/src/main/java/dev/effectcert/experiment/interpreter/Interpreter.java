@@ -265,8 +265,12 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** Notes an event that matches {@code points}, and starts the next injection if it awaits one of them. */
     private Optional<ActiveInjection> passPoints(List<Point> points, Trigger trigger) {
         if (isTraced && (trigger.message() == null || !workflow.hasPolledStatus())) {
-            observations.add(
-                    new Observation(points, trigger.message(), injections.countApplied(), workflow.isAccepted()));
+            observations.add(new Observation(
+                    points,
+                    trigger.message(),
+                    injections.countApplied(),
+                    workflow.isAccepted(),
+                    !workflow.listHeldGates().isEmpty()));
         }
         // A host can be under one fault only, so a second fault waits for another host, or for the healing.
         boolean isHostFree = injections.countApplied() == 0

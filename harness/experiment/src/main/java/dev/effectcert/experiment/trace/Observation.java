@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param message null for an event at the gateway or the client
  * @param faultCount the number of injections that had been applied
  * @param isAccepted whether a host had accepted the submission
+ * @param isAtGate whether an execution was waiting at its gate
  */
-public record Observation(List<Point> points, @Nullable Message message, int faultCount, boolean isAccepted) {
+public record Observation(
+        List<Point> points, @Nullable Message message, int faultCount, boolean isAccepted, boolean isAtGate) {
     boolean namesWorkflow() {
         return points.stream().anyMatch(point -> point.filter() == Point.Filter.NAMES_WORKFLOW);
     }

@@ -32,7 +32,31 @@ public final class PointExtractor {
         Set<Point> points = new TreeSet<>(Point.ORDER_WITHOUT_FILTER);
         commonPoints.stream().sorted(Comparator.comparing(Point::filter)).forEachOrdered(points::add);
         boolean isVisible = runs.stream().flatMap(List::stream).anyMatch(Observation::namesWorkflow);
-        return new Trace(base, List.copyOf(points), isVisible, hasUntracedClaimRequest(dispatchedRun, runs));
+        return new Trace(
+                base,
+                List.copyOf(points),
+                listBackgroundPoints(base, runs, points),
+                isVisible,
+                hasUntracedClaimRequest(dispatchedRun, runs));
+    }
+
+    /** A task with a longer period than a gate's hold can fall into every traced run by chance. */
+    private List<Point> listBackgroundPoints(Experiment base, List<List<Observation>> runs, Set<Point> points) {
+        List<Set<Point>> pointsOutsideGates = runs.stream()
+                .map(run -> collectPoints(
+                        base,
+                        run.stream()
+                                .filter(observation -> !observation.isAtGate())
+                                .toList()))
+                .toList();
+        Set<String> namingShapes = points.stream()
+                .filter(point -> point.kind() == Point.Kind.REQUEST && point.filter() == Point.Filter.NAMES_WORKFLOW)
+                .map(Point::shape)
+                .collect(Collectors.toSet());
+        return points.stream()
+                .filter(point -> point.kind().isMessage() && !namingShapes.contains(point.shape()))
+                .filter(point -> !pointsOutsideGates.stream().allMatch(others -> others.contains(point)))
+                .toList();
     }
 
     private Set<Point> collectPoints(Experiment base, List<Observation> run) {

@@ -100,6 +100,21 @@ class ActionsTest {
     }
 
     @Test
+    void shouldDropEachShapeOfOwnerOnceWithinAHeartbeat() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.DROP_NEXT_REQUESTS, Release.AT_ONCE));
+        cell.enterGate(1, 0);
+
+        assertThat(cell.sendRequest(0, "poll")).isEqualTo(Decision.PASS);
+        assertThat(cell.sendRequest(1, "poll")).isEqualTo(Decision.RESET);
+        assertThat(cell.sendRequest(1, "poll")).isEqualTo(Decision.PASS);
+        cell.advanceClock(2200);
+        assertThat(cell.sendRequest(1, "renew")).isEqualTo(Decision.RESET);
+        cell.advanceClock(100);
+        assertThat(cell.sendRequest(1, "complete")).isEqualTo(Decision.PASS);
+        assertThat(cell.listEvents(ConnectionsReset.class)).hasSize(2);
+    }
+
+    @Test
     void shouldRecordResetOfDroppedMessage() {
         FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DROP_MESSAGE, Release.AT_ONCE));
 

@@ -136,6 +136,21 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldKeepSuccessorAtItsGateForALeaseAfterLateMessage() {
+        FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE));
+        cell.sendRequest(0, "claim workflow-0");
+        cell.advanceClock(2500);
+
+        Response successor = cell.enterGate(1, 0);
+        cell.advanceClock(3400);
+        assertThat(cell.heldMessages).isEmpty();
+        assertThat(successor.state).isEqualTo("held");
+
+        cell.advanceClock(200);
+        assertThat(successor.state).isEqualTo("sent");
+    }
+
+    @Test
     void shouldLetSuccessorRunUntilNextGate() {
         FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.NEXT_STEP_AT_GATE));
         cell.sendRequest(0, "claim workflow-0");

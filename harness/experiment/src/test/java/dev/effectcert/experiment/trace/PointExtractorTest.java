@@ -30,6 +30,7 @@ class PointExtractorTest {
         final List<Observation> observations = new ArrayList<>();
         int effectCount;
         int faultCount;
+        boolean isAtGate;
 
         /** The first word of {@code request} is its shape. */
         Run addExchange(long transaction, String request, Outcome outcome) {
@@ -40,7 +41,8 @@ class PointExtractorTest {
         }
 
         private void addMessage(Message message) {
-            observations.add(new Observation(matcher.matchMessage(message, effectCount), message, faultCount, true));
+            observations.add(
+                    new Observation(matcher.matchMessage(message, effectCount), message, faultCount, true, isAtGate));
         }
     }
 
@@ -98,6 +100,17 @@ class PointExtractorTest {
                         "at the reply to \"call\" after 0 effects",
                         "at the request \"call\" (variant 2) after 0 effects",
                         "at the reply to \"call\" (variant 2) after 0 effects");
+    }
+
+    @Test
+    void shouldTakeRequestDuringGateForBackgroundUnlessItNamesWorkflow() {
+        Run run = new Run().addExchange(1, "poll", Outcome.ROWS);
+        run.isAtGate = true;
+        run.addExchange(2, "renew workflow-1", Outcome.ROWS)
+                .addExchange(3, "sweep", Outcome.ROWS)
+                .addExchange(4, "poll", Outcome.ROWS);
+
+        assertThat(extractTrace(BASE, run).backgroundPoints()).map(Point::shape).containsExactly("sweep", "sweep");
     }
 
     @Test

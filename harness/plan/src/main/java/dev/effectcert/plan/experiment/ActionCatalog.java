@@ -51,7 +51,7 @@ final class ActionCatalog {
             case CRASH_SERVICES -> hasServices && (isInFlight || kind == Kind.COMPLETION);
             case SUBMIT_AGAIN -> isInFlight || kind == Kind.SUBMISSION || kind == Kind.COMPLETION;
             case DISPATCH_TO_RIVALS -> kind == Kind.GATE || kind == Kind.EFFECT || kind == Kind.COMPLETION;
-            case RESTART_OTHER_HOST, HOLD_STEP -> kind == Kind.GATE;
+            case DROP_NEXT_REQUESTS, RESTART_OTHER_HOST, HOLD_STEP -> kind == Kind.GATE;
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 kind == Kind.ATTEMPT;
             case WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> kind == Kind.EFFECT;

@@ -17,6 +17,7 @@ public enum ActionKind {
     HOLD_SERVICE_REQUESTS("hold the host's requests to the services"),
     HOLD_RECEIVER_REQUESTS("hold the host's requests to the receiver"),
     LOSE_REPLIES("discard the services' next replies to the host"),
+    DROP_NEXT_REQUESTS("drop the host's next request of each shape"),
     RESET_CONNECTIONS("reset the host's connections"),
     RESTART_OTHER_HOST("crash another host"),
     STOP_OTHER_HOST("stop another host gracefully"),

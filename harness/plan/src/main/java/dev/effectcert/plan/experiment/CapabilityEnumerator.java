@@ -32,10 +32,8 @@ final class CapabilityEnumerator {
     /** Lists the required or the optional experiments from the trace of one of {@link #listBases}. */
     static List<Experiment> listExperiments(Manifest manifest, Trace trace, boolean isRequired) {
         return streamSequences(new ActionCatalog(manifest), trace)
-                // The shapes of hidden traffic need not recur.
-                .filter(faults -> isRequired
-                        == (trace.workflowVisible()
-                                || !faults.getLast().point().kind().isMessage()))
+                .filter(faults ->
+                        isRequired == trace.isDeterministic(faults.getLast().point()))
                 .map(trace.base()::withInjections)
                 .distinct()
                 .toList();

@@ -71,13 +71,11 @@ public final class Enumerator {
                 .toList();
     }
 
-    /** Other workflows can change an engine's statements, and neither a variant nor a shape of hidden traffic need recur. */
+    /** Other workflows can change an engine's statements. */
     private static boolean isRequired(Experiment single, Trace trace) {
         Point point = single.injections().getFirst().point();
-        return !point.kind().isMessage()
-                || (trace.workflowVisible()
-                        && point.variant() == null
-                        && single.precondition() != Precondition.SECOND_WORKFLOW);
+        return trace.isDeterministic(point)
+                && !(point.kind().isMessage() && single.precondition() == Precondition.SECOND_WORKFLOW);
     }
 
     private static List<Experiment> listSingles(Manifest manifest, Trace trace) {

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EnumeratorTest {
     private static final Manifest MANIFEST = createManifest(Duration.ofSeconds(2));
@@ -72,15 +74,16 @@ class EnumeratorTest {
                 .containsOnly(ActionKind.CRASH_HOST, ActionKind.RESTART_OTHER_HOST, ActionKind.HOLD_STEP);
     }
 
-    @Test
-    void shouldNotRequireFaultsOnHiddenTraffic() {
-        Trace hidden = new Trace(TRACE.base(), POINTS, false, false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotRequireFaultsOnHiddenOrBackgroundTraffic(boolean isVisible) {
+        Trace trace = new Trace(TRACE.base(), POINTS, isVisible ? List.of(CLAIM) : List.of(), isVisible, false);
 
-        assertThat(Enumerator.listRequired(MANIFEST, hidden))
+        assertThat(Enumerator.listRequired(MANIFEST, trace))
                 .flatMap(Experiment::injections)
                 .map(Injection::point)
                 .doesNotContain(CLAIM);
-        assertThat(Enumerator.listOptional(MANIFEST, hidden, 1, 0))
+        assertThat(Enumerator.listOptional(MANIFEST, trace, 1, 0))
                 .flatMap(Experiment::injections)
                 .map(Injection::point)
                 .contains(CLAIM);
