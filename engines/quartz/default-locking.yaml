@@ -2,6 +2,7 @@ name: quartz
 version: 2.5.2
 guarantee: effectively-once
 files: [settings.sql, target/adapter.jar, target/lib, target/runtime]
+capabilities: [step-retries, timers, schedules]
 timings:
   # Quartz recovers a node's jobs 7.5 s after the node's check-in was due.
   takeoverTimeout: 7.5s
