@@ -35,9 +35,11 @@ class NoisyRunTest {
         Path output = directory.resolve("out");
         RunEvidence evidence = new RunEvidence(output);
         assertThat(evidence.listEvents(AgentStalled.class, _ -> true)).isNotEmpty();
-        assertThat(evidence.listEvents(
-                        RequestsProfiled.class,
-                        profile -> profile.waitingShapes().contains("AWAITCANCELLATION")))
+        assertThat(evidence.readCells()
+                        .getFirst()
+                        .listEvents(
+                                RequestsProfiled.class,
+                                profile -> profile.waitingShapes().contains("AWAITCANCELLATION")))
                 .isNotEmpty();
         assertThat(CommandProcess.readVerdict(output).outcome()).isNotEqualTo(wrongOutcome);
         GroundTruthComparison.assertMatchesGroundTruth(output);

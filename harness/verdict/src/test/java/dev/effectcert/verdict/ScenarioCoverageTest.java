@@ -78,6 +78,12 @@ class ScenarioCoverageTest {
         takeOverStep(new CellScript(history, 0));
 
         assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.CRASH_RECOVERY, Reason.UNDECLARED_TAKEOVER));
+        assertThat(history.judgeRun()
+                        .getResult(Requirement.CRASH_RECOVERY)
+                        .findings()
+                        .getFirst()
+                        .message())
+                .endsWith("The scenario is crash/after-claim.");
     }
 
     @ParameterizedTest

@@ -48,9 +48,14 @@ public final class StoredRun {
                 .findFirst();
     }
 
-    /** Throws {@link InvalidInputException} if {@code id} names no experiment. Look for a finding of that id first. */
+    /** Throws {@link InvalidInputException} if {@code id} names no experiment or scenario. Look for a finding of that id first. */
     public ExperimentResult getExperiment(String id) {
-        ExperimentResult result = getCells().experiments().get(id);
+        String experimentId = evidence.getPlan().getScenarios().stream()
+                .filter(scenario -> scenario.name().equalsIgnoreCase(id))
+                .map(scenario -> scenario.experiment().computeId())
+                .findFirst()
+                .orElse(id);
+        ExperimentResult result = getCells().experiments().get(experimentId);
         if (result == null) {
             List<String> examples = streamFindings()
                     .flatMap(finding -> Stream.ofNullable(finding.id()))

@@ -48,6 +48,7 @@ public final class ExperimentScheduler implements JobSource {
     private final Set<Experiment> tracedBases = new HashSet<>();
     private @Nullable Job lastClockJob;
     private boolean hasPlan;
+    private boolean hasTraces;
     private int retryCount;
 
     private record Exchange(long sequence, Reply reply) {}
@@ -70,7 +71,8 @@ public final class ExperimentScheduler implements JobSource {
 
     public synchronized void planRun() {
         List<Experiment> bases = selector.listBases();
-        if (!bases.isEmpty()) {
+        hasTraces = !bases.isEmpty();
+        if (hasTraces) {
             recorder.accept(new TracesPlanned(bases));
         }
         bases.forEach(base -> planJob(new Job(base, true), /* isRequired= */ true));
@@ -215,6 +217,11 @@ public final class ExperimentScheduler implements JobSource {
     private void queueJob(Job job, JobState state) {
         state.agent = JobState.NO_AGENT;
         unfinishedJobs.add(job);
-        queue.addJob(job);
+        if (hasTraces) {
+            queue.addJob(job);
+        } else {
+            // The scenarios are too few for their durations to be measured.
+            queue.addOrderedJob(job);
+        }
     }
 }

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * runs alone at the end. Kinds of equal rank take turns, which spreads process starts. Not thread-safe.
  */
 final class JobQueue {
+    private final Deque<Job> orderedJobs = new ArrayDeque<>();
     private final Map<Kind, Group> groups = new LinkedHashMap<>();
     private final LongSummaryStatistics durationsMs = new LongSummaryStatistics();
 
@@ -45,11 +46,19 @@ final class JobQueue {
         }
     }
 
+    /** These jobs keep their order, and precede all others. */
+    void addOrderedJob(Job job) {
+        orderedJobs.add(job);
+    }
+
     void addJob(Job job) {
         getGroup(job).jobs.add(job);
     }
 
     Optional<Job> pollJob(Predicate<Job> isEligible) {
+        if (!orderedJobs.isEmpty() && isEligible.test(orderedJobs.getFirst())) {
+            return Optional.of(orderedJobs.remove());
+        }
         return streamGroups(isEligible)
                 .max(Comparator.comparing((Group group) -> group.jobs.getFirst().traced())
                         .thenComparing(group -> group.jobs.getFirst().needsClockCell())
@@ -68,7 +77,8 @@ final class JobQueue {
     }
 
     int countJobs(Predicate<Job> isEligible) {
-        return streamGroups(isEligible).mapToInt(group -> group.jobs.size()).sum();
+        return orderedJobs.size()
+                + streamGroups(isEligible).mapToInt(group -> group.jobs.size()).sum();
     }
 
     private Stream<Group> streamGroups(Predicate<Job> isEligible) {

@@ -16,7 +16,7 @@ public enum Precondition {
         this.suffix = suffix;
     }
 
-    String getSuffix() {
+    public String getSuffix() {
         return suffix;
     }
 }

@@ -44,6 +44,8 @@ public final class ScenarioCatalog {
     private final boolean hasServices;
     private final boolean hasTakeover;
     private final boolean hasLease;
+    private final ActionKind displacement;
+    private final Point afterAck;
     private final List<Scenario> scenarios = new ArrayList<>();
 
     private ScenarioCatalog(Manifest manifest) {
@@ -52,6 +54,8 @@ public final class ScenarioCatalog {
         hasServices = !manifest.services().isEmpty();
         hasTakeover = manifest.timings().takeoverTimeout() != null;
         hasLease = new ActionCatalog(manifest).hasLease();
+        displacement = hasLease ? PAUSE_HOST : RESET_CONNECTIONS;
+        afterAck = hasServices ? Point.atStep(Point.Kind.ACK, 0) : Point.atStep(Point.Kind.GATE, 1);
     }
 
     public static List<Scenario> listScenarios(Manifest manifest, int roundCount) {
@@ -64,47 +68,64 @@ public final class ScenarioCatalog {
                 .toList();
     }
 
+    /** The longest come first. Owners are displaced last, so that no later crash kills one that is slow to continue. */
     private List<Scenario> listRound() {
-        addLiveOwners();
-        addCrashesAndPauses();
-        addPartitions();
-        if (hasTakeover) {
-            addTakeovers();
-        }
+        // These wait for a successor in any case, which reveals a takeover or a lease that the manifest omits.
+        addFault("slow-step", GATE, HOLD_STEP, COMPLETION);
+        addFault("stop/after-claim", GATE, STOP_HOST, COMPLETION);
+        addFault("crash/after-claim", GATE, CRASH_HOST, COMPLETION);
+        addFault("pause/after-claim", GATE, PAUSE_HOST, COMPLETION);
+        addRestarts();
         if (manifest.capabilities().contains(Capability.PARALLEL_BRANCHES)) {
             addBranches();
         }
+        addCrashes();
         addSubmissions();
+        addPausesAndResets();
+        addPartitions();
         if (hasServices) {
-            addServiceFaults();
+            addServiceLinkFaults();
         }
         return scenarios;
     }
 
-    private void addLiveOwners() {
-        addFault("slow-step", GATE, HOLD_STEP, COMPLETION);
-        addFault("stop/after-claim", GATE, STOP_HOST, COMPLETION);
-        addFault("stop/effect-stored", EFFECT, STOP_HOST_BEFORE_ACK, PAST_TIMEOUTS);
-        addFault("withheld-ack/effect-stored", EFFECT, WITHHOLD_ACK, PAST_TIMEOUTS);
+    private void addRestarts() {
         addRestart("rival-restart", STOP_OTHER_HOST);
+        if (hasServices) {
+            addRestart("service-restart", CRASH_SERVICES);
+        }
+        if (hasServices && hasTakeover) {
+            addScenario(
+                    "restart-after-takeover",
+                    new Injection(GATE, displacement, COMPLETION),
+                    LATE_SERVICE_CRASH,
+                    LATE_DISPATCH);
+        }
     }
 
-    private void addCrashesAndPauses() {
-        // These two wait for a successor in any case, which reveals a takeover or a lease that the manifest omits.
-        addFault("crash/after-claim", GATE, CRASH_HOST, COMPLETION);
-        addFault("pause/after-claim", GATE, PAUSE_HOST, COMPLETION);
-        addFault("crash/effect-stored", EFFECT, CRASH_HOST, chooseRelease(hasTakeover));
-        addFault("pause/effect-stored", EFFECT, PAUSE_HOST, chooseRelease(hasLease));
-        Point afterAck = hasServices ? Point.atStep(Point.Kind.ACK, 0) : Point.atStep(Point.Kind.GATE, 1);
-        addFault("crash/after-ack", afterAck, CRASH_HOST, chooseRelease(hasTakeover));
-        addFault("pause/after-ack", afterAck, PAUSE_HOST, chooseRelease(hasLease));
-
+    private void addCrashes() {
         List<Injection> crashes = listJointCrash(EFFECT);
         crashes.add(Enumerator.createCrash(manifest, EFFECT));
         // A restarted owner may resend before it is ready, and at-most-once needs no successor.
         boolean hasSuccessor = hasTakeover && manifest.guarantee() != Guarantee.AT_MOST_ONCE;
         scenarios.add(new Scenario(
                 "successor-crash", new Experiment(WORKFLOW, Precondition.CONTENDED, crashes), hasSuccessor));
+        addFault("crash/effect-stored", EFFECT, CRASH_HOST, chooseRelease(hasTakeover));
+        addFault("crash/after-ack", afterAck, CRASH_HOST, chooseRelease(hasTakeover));
+        addFault("stop/effect-stored", EFFECT, STOP_HOST_BEFORE_ACK, PAST_TIMEOUTS);
+    }
+
+    private void addPausesAndResets() {
+        addFault("withheld-ack/effect-stored", EFFECT, WITHHOLD_ACK, PAST_TIMEOUTS);
+        addFault("pause/effect-stored", EFFECT, PAUSE_HOST, chooseRelease(hasLease));
+        addFault("pause/after-ack", afterAck, PAUSE_HOST, chooseRelease(hasLease));
+        if (hasTakeover) {
+            addFault("stale-owner", GATE, displacement, SUCCESSOR_AT_EFFECT);
+        }
+        if (manifest.hasConnectionOwnership()) {
+            addFault("reset/after-claim", GATE, RESET_CONNECTIONS, chooseRelease(hasTakeover));
+            addFault("reset/effect-stored", EFFECT, RESET_CONNECTIONS, AT_ONCE);
+        }
     }
 
     private void addPartitions() {
@@ -113,18 +134,6 @@ public final class ScenarioCatalog {
         addFault("partition/effect-stored/all/to-host", EFFECT, HOLD_INCOMING_TRAFFIC, PAST_TIMEOUTS);
         if (manifest.capabilities().contains(Capability.PEER_LINKS)) {
             addFault("partition/after-claim/peers/both", GATE, PARTITION_FROM_PEERS, PAST_TIMEOUTS);
-        }
-    }
-
-    private void addTakeovers() {
-        ActionKind displacement = hasLease ? PAUSE_HOST : RESET_CONNECTIONS;
-        addFault("stale-owner", GATE, displacement, SUCCESSOR_AT_EFFECT);
-        if (hasServices) {
-            addScenario(
-                    "restart-after-takeover",
-                    new Injection(GATE, displacement, COMPLETION),
-                    LATE_SERVICE_CRASH,
-                    LATE_DISPATCH);
         }
     }
 
@@ -162,14 +171,9 @@ public final class ScenarioCatalog {
         }
     }
 
-    private void addServiceFaults() {
-        addRestart("service-restart", CRASH_SERVICES);
+    private void addServiceLinkFaults() {
         addFault("partition/after-claim/services/from-host", GATE, HOLD_SERVICE_REQUESTS, chooseRelease(hasLease));
         addFault("partition/effect-stored/services/both", EFFECT, PARTITION_HOST, chooseRelease(hasLease));
-        if (manifest.hasConnectionOwnership()) {
-            addFault("reset/after-claim", GATE, RESET_CONNECTIONS, chooseRelease(hasTakeover));
-            addFault("reset/effect-stored", EFFECT, RESET_CONNECTIONS, AT_ONCE);
-        }
         addFault("lost-reply/claim-entry", Point.CLAIM, LOSE_REPLIES, AT_ONCE);
         addFault("lost-reply/after-claim", GATE, LOSE_REPLIES, AT_ONCE);
         addFault("lost-reply/effect-stored", EFFECT, LOSE_REPLIES, AT_ONCE);

@@ -3,7 +3,6 @@ package dev.effectcert.report.html;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
-import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.report.text.Formats;
 import dev.effectcert.verdict.experiment.ExperimentResult;
 import dev.effectcert.verdict.experiment.ExperimentResult.Grade;
@@ -65,11 +64,7 @@ public record CoverageMap(String title, List<String> actions, List<Row> rows, in
 
     private static String describeWorkflow(Experiment experiment) {
         return Formats.capitalizeText(experiment.workflow().describeShape())
-                + (experiment.precondition() == Precondition.NONE
-                        ? ""
-                        : ", with a "
-                                + Formats.formatConstant(experiment.precondition())
-                                        .replace('-', ' '));
+                + experiment.precondition().getSuffix();
     }
 
     private static CoverageMap createMap(String title, List<ExperimentResult> results) {

@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
@@ -139,9 +140,20 @@ final class JudgedCell {
                 .orElse(null);
         findings.add(new RankedFinding(
                 requirement,
-                finding.withCell(cell.getCell(), experiment),
+                declarer.flatMap(attempt -> cell.getPlan().findScenario(attempt.experiment()))
+                        .map(scenario -> nameScenario(finding, scenario))
+                        .orElse(finding)
+                        .withCell(cell.getCell(), experiment),
                 declarer.isEmpty() ? Integer.MAX_VALUE : faultCount,
                 declarer.map(ExperimentAttempt::experiment)));
+    }
+
+    private static Finding nameScenario(Finding finding, Scenario scenario) {
+        return new Finding(
+                finding.reason(),
+                finding.step(),
+                finding.message() + " The scenario is " + scenario.name() + ".",
+                finding.records());
     }
 
     private boolean isResubmitted(int step, RecordId before) {
