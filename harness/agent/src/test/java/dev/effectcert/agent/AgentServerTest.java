@@ -100,8 +100,9 @@ class AgentServerTest {
     private Assignment createAssignment(String manifestYaml, List<List<Address>> shards, Experiment replay)
             throws IOException {
         Manifest manifest = Manifests.load(Files.writeString(root.resolve("engine.yaml"), manifestYaml));
-        RunDescription run =
-                new RunDescription(RUN_ID, "test", "sha256:0", 1, manifest, Profiles.load("quick"), 1, 1, 1, replay);
+        RunDescription run = new RunDescription(
+                        RUN_ID, "test", "sha256:0", 1, manifest, Profiles.load("quick"), 1, 1, 1)
+                .withReplay(replay);
         return new Assignment(
                 run,
                 run.createPlan().computeScheduleDigest(),

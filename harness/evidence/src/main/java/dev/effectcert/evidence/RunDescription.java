@@ -33,7 +33,7 @@ public record RunDescription(
         @Nullable Experiment replay,
         @Nullable Integer cellAgentCount) {
 
-    /** Describes a whole run. */
+    /** Describes a whole run, in which every agent has hosts of the main deployment. */
     public RunDescription(
             String runId,
             String harnessVersion,
@@ -44,21 +44,6 @@ public record RunDescription(
             int agentCount,
             int laneCount,
             int shardCount) {
-        this(runId, harnessVersion, buildDigest, seed, manifest, profile, agentCount, laneCount, shardCount, null);
-    }
-
-    /** Describes a run in which every agent has hosts of the main deployment, if there is one. */
-    public RunDescription(
-            String runId,
-            String harnessVersion,
-            String buildDigest,
-            long seed,
-            Manifest manifest,
-            Profile profile,
-            int agentCount,
-            int laneCount,
-            int shardCount,
-            @Nullable Experiment replay) {
         this(
                 runId,
                 harnessVersion,
@@ -69,8 +54,23 @@ public record RunDescription(
                 agentCount,
                 laneCount,
                 shardCount,
-                replay,
+                null,
                 null);
+    }
+
+    public RunDescription withReplay(@Nullable Experiment experiment) {
+        return new RunDescription(
+                runId,
+                harnessVersion,
+                buildDigest,
+                seed,
+                manifest,
+                profile,
+                agentCount,
+                laneCount,
+                shardCount,
+                experiment,
+                cellAgentCount);
     }
 
     public RunDescription withCellAgents(int count) {

@@ -87,8 +87,8 @@ public final class LocalRun {
                         plan.getProfile(),
                         size.agentCount(),
                         size.laneCount(),
-                        size.shardCount(),
-                        replay)
+                        size.shardCount())
+                .withReplay(replay)
                 .withCellAgents(size.agentCount() - Math.max(1, plan.getGroups().size()));
         if (replay == null) {
             Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
