@@ -13,7 +13,7 @@ public final class CellCapacity {
     public static final long MIN_BYTES_PER_CELL = 256 << 20;
 
     // Cells mostly wait for leases to expire.
-    private static final int DEFAULT_CELLS_PER_CORE = 4;
+    private static final int DEFAULT_CELLS_PER_CORE = 8;
     private static final int DEFAULT_MAX_CELLS = 256;
     // On a small machine their starts alone would keep the mean load too high to add these.
     private static final int MIN_SCENARIO_CELLS = 6;
@@ -21,10 +21,11 @@ public final class CellCapacity {
     private static final int CORES_PER_STARTING_CELL = 4;
     // Its usage cannot be measured yet, so it is charged that of a heavy engine.
     private static final long BYTES_PER_STARTING_CELL = 512 << 20;
-    // Scheduling delays, which are noise for every deployment, grow quickly above this.
-    private static final double MAX_LOAD_FOR_JOB = 0.9;
+    // Scheduling delays, which are noise for every deployment, grow quickly with less idle time than this.
+    private static final double MIN_IDLE_SHARE_FOR_JOB = 0.1;
     // A cell costs memory and polls until the seal, so one is added only if there is lasting room for its work.
-    private static final double MAX_MEAN_LOAD_FOR_CELL = 0.75;
+    private static final double MIN_MEAN_IDLE_SHARE_FOR_CELL = 0.25;
+    private static final double IDLE_SHARE_CORE_COUNT = 4;
     private static final double LOAD_SMOOTHING_FACTOR = 0.125;
     // The rest is left for the main deployment's load, and for the growth of the cells themselves.
     private static final double MAX_MEMORY_SHARE = 0.5;
@@ -82,7 +83,9 @@ public final class CellCapacity {
         if (phase == Phase.LOAD) {
             return 0;
         }
-        return Math.max(getMinBusyCount(), load < MAX_LOAD_FOR_JOB ? busyCount + getMaxStartingCount() : 0);
+        return Math.max(
+                getMinBusyCount(),
+                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) ? busyCount + getMaxStartingCount() : 0);
     }
 
     /** Before the load, every experiment waits for the traces. After it, waiting would help no other phase. */
@@ -99,13 +102,22 @@ public final class CellCapacity {
 
         return liveCount < maxCellCount
                 && startingCount < getMaxStartingCount()
-                && (liveCount < getMinBusyCount() || meanLoad < MAX_MEAN_LOAD_FOR_CELL)
+                && (liveCount < getMinBusyCount() || meanLoad < computeLoadLimit(MIN_MEAN_IDLE_SHARE_FOR_CELL))
                 && hasRoom(startingCount);
     }
 
     /** Returns whether a cell that takes no further job may keep running, beside {@code retiredCount} others and its replacement. */
     boolean admitsRetiredCell(int retiredCount) {
         return retiredCount < maxCellCount && hasRoom(0);
+    }
+
+    /** For equal delays, a queue's spare servers need only grow with the square root of their number. The main deployment gets the full margin. */
+    private double computeLoadLimit(double idleShare) {
+        return 1
+                - idleShare
+                        * (phase == Phase.HEALING
+                                ? Math.min(1, Math.sqrt(IDLE_SHARE_CORE_COUNT / machine.getCoreCount()))
+                                : 1);
     }
 
     private boolean hasRoom(int startingCount) {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Says which experiments a run has. Every method is a pure function. */
 record ExperimentSelector(RunDescription run, List<Scenario> scenarios) {
@@ -20,9 +21,15 @@ record ExperimentSelector(RunDescription run, List<Scenario> scenarios) {
         if (run.replay() != null && isRequired) {
             return List.of(run.replay());
         }
-        return scenarios.stream()
-                .filter(scenario -> scenario.required() == isRequired)
-                .map(Scenario::experiment)
+        List<Experiment> untraced =
+                isRequired && run.profile().findExperiments().isPresent()
+                        ? selectSample(Enumerator.listUntracedExperiments(run.manifest()))
+                        : List.of();
+        return Stream.concat(
+                        scenarios.stream()
+                                .filter(scenario -> scenario.required() == isRequired)
+                                .map(Scenario::experiment),
+                        untraced.stream())
                 .toList();
     }
 

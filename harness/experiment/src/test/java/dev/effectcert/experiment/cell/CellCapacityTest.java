@@ -50,6 +50,9 @@ class CellCapacityTest {
         assertThat(capacity.computeBusyLimit(10)).isEqualTo(4);
 
         capacity.setPhase(Phase.HEALING);
+        assertThat(capacity.computeBusyLimit(20)).isEqualTo(24);
+
+        machine.processorLoad = 0.96;
         assertThat(capacity.computeBusyLimit(10)).isEqualTo(16);
     }
 

@@ -118,8 +118,8 @@ public final class Enumerator {
         };
     }
 
-    /** These name only points at the gateway, which every engine has. The longest come first. */
-    private static List<Experiment> listUntracedExperiments(Manifest manifest) {
+    /** Lists the required experiments that name only points at the gateway, which every engine has. */
+    public static List<Experiment> listUntracedExperiments(Manifest manifest) {
         List<Experiment> experiments = new ArrayList<>();
         for (int step : LATE_STEPS.reversed()) {
             WorkflowShape workflow = new WorkflowShape(step + 3, false, step, step + 1, 0);
