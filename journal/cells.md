@@ -28,12 +28,13 @@ Two wrong guesses. We took a cell's payloads from the main plan, whose control s
 `blocked` for altered payloads. And we expected a cell to borrow the main deployment's controls, but a replay has no main
 deployment, so each cell runs two of its own.
 
-## Sharing without messages
+## Sharing among agents
 
-A queue in the coordinator would balance agents best, but would give the coordinator state, and make an experiment's agent depend on
-timing. Instead each agent traces the fault-free workflows itself, which takes about 20 s beside the races, and keeps what the
-experiment's id assigns to it. The first version used the id modulo the number of agents. That cannot drop an agent without moving
-every share, so each experiment now draws its own sequence of agents and takes the first that remains.
+| Option | Result |
+|---|---|
+| A queue in the coordinator | Not built. A successor would need its state, and cells would idle during a takeover |
+| Each agent traces for itself, and keeps what an experiment's id assigns to it | Built first, since agents then exchange nothing. It was wrong: at a point that only some agents traced, the other agents' shares never ran, and no record showed it. A run also waited for its slowest agent |
+| One plan and one queue on agent 0, from which every agent takes jobs | Chosen. A run cannot continue without agent 0 anyway. An experiment's agent now depends on timing, but the set of experiments does not |
 
 A dropped agent's finished experiments are repeated too. Their cells have no quiet window, and counting them would weaken P3. Since
 the quiet window is most of a certification's time, most losses fall into it, so an agent must be able to leave that phase again.
@@ -77,7 +78,4 @@ The first run was blocked by two experiments whose only attempt the judge discar
 retried them. Both use one function, so we had assumed that they could not disagree. But a stall is recorded after it began, and
 the scheduler asked earlier. It now asks again once the queue is empty.
 
-An audit found that two agents can trace one point with different filters, and that each then left some of its faults to the other.
-The owner no longer depends on the filter. A point that only some agents trace still gets only their shares of its faults.
-
-Not tried: a limit of 80% instead of 60% after the load. Idle hosts and cells alone kept one of these machines 28% busy.
+[Experiment speed](experiment-speed.md) continues this page.
