@@ -59,7 +59,8 @@ final class ProgressReporter {
 
     /** The healing phase lasts until the experiments have ended. */
     private String selectStage(Phase phase) {
-        return phase == Phase.HEALING && totals.experiments() != null
+        Progress.ExperimentCounts experiments = totals.experiments();
+        return phase == Phase.HEALING && experiments != null && experiments.finished() < experiments.planned()
                 ? "experiments"
                 : Json.MAPPER.convertValue(phase, String.class);
     }

@@ -137,7 +137,7 @@ class ExperimentSchedulerTest {
         List<Experiment> expected = scenarios.stream().map(Scenario::experiment).toList();
         ScriptedRun quick = new ScriptedRun(Profiles.load(Profiles.QUICK), null, scenarios);
 
-        assertThat(quick.finishRun(0, 1)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(quick.finishRun(0)).containsExactlyElementsOf(expected);
         assertThat(quick.tracedBases).isEmpty();
         assertThat(new ScriptedRun(THOROUGH, null, scenarios).finishRun(0)).containsAll(expected);
     }
