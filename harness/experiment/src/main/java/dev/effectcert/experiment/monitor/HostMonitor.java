@@ -55,7 +55,7 @@ public final class HostMonitor {
         tasks.startTask(() -> {
             while (!incarnation.awaitExit(schedule.computeDelay(stalls.measureSilence()))) {
                 if (schedule.tryStartCheck(stalls.measureSilence())) {
-                    tasks.startTask(() -> checkHealth(sender, schedule));
+                    tasks.startTask(() -> checkHealth(incarnation, sender, schedule));
                 }
             }
         });
@@ -83,9 +83,15 @@ public final class HostMonitor {
         linkMonitor.ifPresent(LinkMonitor::stopMonitoring);
     }
 
-    private void checkHealth(Sender sender, HealthCheckSchedule schedule) {
+    private void checkHealth(Incarnation incarnation, Sender sender, HealthCheckSchedule schedule) {
         long startNs = recorder.getTimeNs();
-        if (client.checkHealth()) {
+        boolean isRunning = switch (client.checkHealth()) {
+            case HEALTHY, ERROR_STATUS -> true;
+            // A draining host may close its port. As a stall, that would cast doubt on a lease that it drops.
+            case NOT_LISTENING -> incarnation.isExitRequested();
+            case NO_RESPONSE -> false;
+        };
+        if (isRunning) {
             noteTraffic(sender);
             schedule.noteLatency(recorder.getTimeNs() - startNs);
         }

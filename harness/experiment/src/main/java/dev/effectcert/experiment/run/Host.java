@@ -90,7 +90,7 @@ public final class Host extends Supervisor {
 
     @Override
     protected boolean checkReadiness(Deadline deadline) {
-        return client.checkHealth();
+        return client.checkHealth() == HostClient.Health.HEALTHY;
     }
 
     @Override

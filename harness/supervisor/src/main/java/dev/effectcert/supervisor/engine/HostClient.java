@@ -9,6 +9,7 @@ import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.transport.VertxRuntime;
+import io.netty.channel.ConnectTimeoutException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -23,6 +24,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,18 @@ public final class HostClient implements AutoCloseable {
     // A health check that queued behind other requests would report a stall that the host did not have.
     private final HttpClient healthClient;
 
+    public enum Health {
+        HEALTHY,
+        ERROR_STATUS,
+        NOT_LISTENING,
+        NO_RESPONSE
+    }
+
     private record Response(int status, Buffer body) {
+        boolean isSuccess() {
+            return status / 100 == 2;
+        }
+
         @Override
         public String toString() {
             return "status " + status + ", body '" + body.getString(0, Math.min(body.length(), MAX_QUOTED_BYTES)) + "'";
@@ -98,13 +111,14 @@ public final class HostClient implements AutoCloseable {
                 abandoned.valueStream().map(JsonNode::intValue).distinct().toList());
     }
 
-    public boolean checkHealth() {
-        try {
-            callHost(healthClient, Routes.HEALTH, null);
-            return true;
-        } catch (HostCallException e) {
-            return false;
+    public Health checkHealth() {
+        Future<Response> result = awaitResponse(healthClient, HttpMethod.GET, Routes.HEALTH, null);
+        if (result.failed()) {
+            return result.cause() instanceof ConnectException && !(result.cause() instanceof ConnectTimeoutException)
+                    ? Health.NOT_LISTENING
+                    : Health.NO_RESPONSE;
         }
+        return result.result().isSuccess() ? Health.HEALTHY : Health.ERROR_STATUS;
     }
 
     @Override
@@ -128,6 +142,19 @@ public final class HostClient implements AutoCloseable {
 
     private Response callHost(HttpClient pool, HttpMethod method, String path, @Nullable Buffer body)
             throws HostCallException {
+        Future<Response> result = awaitResponse(pool, method, path, body);
+        if (result.failed()) {
+            throw new HostCallException(
+                    method + " " + path + ": " + result.cause().getMessage());
+        }
+        Response response = result.result();
+        if (!response.isSuccess()) {
+            throw new HostCallException(method + " " + path + ": " + response, response.status());
+        }
+        return response;
+    }
+
+    private Future<Response> awaitResponse(HttpClient pool, HttpMethod method, String path, @Nullable Buffer body) {
         RequestOptions options =
                 new RequestOptions().setMethod(method).setURI(path).setConnectTimeout(timeout.toMillis());
         Promise<Response> result = Promise.promise();
@@ -140,14 +167,8 @@ public final class HostClient implements AutoCloseable {
             result.future().onComplete(_ -> eventLoop.owner().cancelTimer(timerId));
             pool.request(options).onComplete(request -> sendRequest(request, body, result), result::tryFail);
         });
-        Response response = VertxRuntime.awaitResult(result.future().otherwiseEmpty());
-        if (response == null || response.status() / 100 != 2) {
-            throw new HostCallException(
-                    options.getMethod() + " " + path + ": "
-                            + (response == null ? result.future().cause().getMessage() : response),
-                    response == null ? 0 : response.status());
-        }
-        return response;
+        VertxRuntime.awaitResult(result.future().otherwiseEmpty());
+        return result.future();
     }
 
     private static void sendRequest(HttpClientRequest request, @Nullable Buffer body, Promise<Response> result) {

@@ -85,6 +85,10 @@ public final class Incarnation {
         return recordedExit.isDone();
     }
 
+    public boolean isExitRequested() {
+        return exitRequested;
+    }
+
     public boolean isReady() {
         return wasReady && !hasExited();
     }

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.supervisor.engine.HostClient.Health;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerResponse;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,7 +74,20 @@ class HostClientTest {
     void shouldRejectErrorStatus() {
         responder = response -> response.setStatusCode(503).end("{\"completed\":true}");
         assertThatThrownBy(() -> client.getStatus("w", 4)).hasMessageContaining("status 503");
-        assertThat(client.checkHealth()).isFalse();
+        assertThat(client.checkHealth()).isEqualTo(Health.ERROR_STATUS);
+    }
+
+    @Test
+    void shouldTellAClosedPortFromASilentHost() throws IOException {
+        responder = _ -> {};
+        try (Socket unlistened = new Socket();
+                HostClient silentClient = new HostClient(vertx, port, Duration.ofMillis(200))) {
+            unlistened.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            try (HostClient refusedClient = new HostClient(vertx, unlistened.getLocalPort(), Duration.ofSeconds(20))) {
+                assertThat(refusedClient.checkHealth()).isEqualTo(Health.NOT_LISTENING);
+            }
+            assertThat(silentClient.checkHealth()).isEqualTo(Health.NO_RESPONSE);
+        }
     }
 
     @Test
@@ -77,7 +95,7 @@ class HostClientTest {
         responder = response -> response.end(" ".repeat(4 * HostClient.MAX_RESPONSE_BYTES));
         assertThatThrownBy(() -> client.getStatus("w", 4)).hasMessageContaining("exceeds");
         responder = HttpServerResponse::end;
-        assertThat(client.checkHealth()).isTrue();
+        assertThat(client.checkHealth()).isEqualTo(Health.HEALTHY);
     }
 
     @Test

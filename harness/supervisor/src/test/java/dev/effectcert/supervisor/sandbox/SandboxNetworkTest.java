@@ -69,7 +69,7 @@ class SandboxNetworkTest extends SandboxFixture {
                     }
                     """, Integer.toString(port.getPort()));
 
-            await().until(client::checkHealth);
+            await().until(client::checkHealth, HostClient.Health.HEALTHY::equals);
             assertThatThrownBy(() -> new Socket(NetUtil.LOCALHOST4, port.getPort()).close())
                     .isInstanceOf(ConnectException.class);
         } finally {
