@@ -84,18 +84,15 @@ public final class CellEvidence implements EvidenceSource {
                         .add(record);
             }
         }
-        List<CellEvidence> cells = new ArrayList<>();
-        recordsByCell.forEach((cell, records) -> {
-            EvidenceRecord first = records.getFirst();
-            if (first.event() instanceof CellStarted) {
-                cells.add(new CellEvidence(
+        return List.copyOf(recordsByCell.entrySet()).parallelStream()
+                .filter(cell -> cell.getValue().getFirst().event() instanceof CellStarted)
+                .map(cell -> new CellEvidence(
                         source,
-                        cell,
-                        records,
-                        recordsByAgent.getOrDefault(first.id().agent(), List.of())));
-            }
-        });
-        return List.copyOf(cells);
+                        cell.getKey(),
+                        cell.getValue(),
+                        recordsByAgent.getOrDefault(
+                                cell.getValue().getFirst().id().agent(), List.of())))
+                .toList();
     }
 
     /** Returns whether {@code event}, which is in no cell, describes its agent and not only the main deployment. */

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
@@ -111,7 +112,8 @@ public final class CheckerSuite {
     private void checkCells(EvidenceSource source) {
         // If this fails, the main deployment can still prove a violation.
         results.runCheck(Requirement.SINGLE_EFFECT, findings -> {
-            cells = ExperimentJudge.judgeCells(source);
+            cells = ExperimentJudge.judgeCells(
+                    source, CellEvidence.groupCells(source, history.log().getRecords()));
             cells.tallies().forEach(tallies::addCell);
             cells.findUnjudgedAttempt(history.log().listEvents(InCell.class)).ifPresent(findings);
         });

@@ -23,13 +23,17 @@ public final class ExperimentJudge {
     private ExperimentJudge() {}
 
     public static JudgedCells judgeCells(EvidenceSource source) {
+        return judgeCells(source, CellEvidence.readCells(source));
+    }
+
+    public static JudgedCells judgeCells(EvidenceSource source, List<CellEvidence> cells) {
         RunDescription run = source.getRun();
         if (run.replay() == null
                 && run.profile().findExperiments().isEmpty()
                 && source.getPlan().getScenarios().isEmpty()) {
             return JudgedCells.NONE;
         }
-        List<CellEvidence> cells = CellEvidence.readCells(source);
+
         CoverageChecker coverage = new CoverageChecker(run, source.getPlan(), cells);
         List<JudgedCell> judged = cells.parallelStream()
                 .map(cell -> new JudgedCell(cell, coverage.isDropped(cell.getAgent())))

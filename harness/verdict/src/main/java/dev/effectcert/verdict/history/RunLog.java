@@ -24,13 +24,15 @@ import java.util.TreeMap;
 
 /** The records that belong to no step, indexed. Every list is in record id order. */
 public final class RunLog {
+    private final List<EvidenceRecord> records;
     private final Map<Class<?>, List<EvidenceRecord>> recordsByType = new HashMap<>();
     private final SortedMap<Integer, List<EvidenceRecord>> recordsByFault = new TreeMap<>();
     private final Int2ObjectMap<Recorded<WorkflowSubmitted>> submissions = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Recorded<WorkflowCompleted>> completions = new Int2ObjectOpenHashMap<>();
 
-    RunLog(List<EvidenceRecord> records) {
-        for (EvidenceRecord record : Recorded.sortDistinct(records)) {
+    RunLog(List<EvidenceRecord> unsortedRecords) {
+        records = Recorded.sortDistinct(unsortedRecords);
+        for (EvidenceRecord record : records) {
             recordsByType
                     .computeIfAbsent(record.event().getClass(), _ -> new ArrayList<>())
                     .add(record);
@@ -56,6 +58,10 @@ public final class RunLog {
             starts.removeIf(start ->
                     start.event().equals(new PhaseStarted(Phase.QUIET)) && !lastStartsByAgent.containsValue(start));
         }
+    }
+
+    public List<EvidenceRecord> getRecords() {
+        return records;
     }
 
     /** Lists the events of the record class {@code type}. */
