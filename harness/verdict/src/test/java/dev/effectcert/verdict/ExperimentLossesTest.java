@@ -249,6 +249,25 @@ class ExperimentLossesTest {
         scriptRepeat(2100).addEvent(20, new ConnectionClosed(A, false, true)).assertRepeat(UNDETERMINED_REPEAT);
     }
 
+    /** A resumed sender may see its timer before the ack. */
+    @Test
+    void shouldExplainARerunAtTheEndOfAPauseThatDelayedTheAckUnderConnectionOwnership() {
+        var script = scriptStepOfConnection()
+                .sendEffect(A, "first", 10)
+                .injectFault(PAUSE, A, 11, 2200)
+                .sendEffect(A, "second", 2210);
+        assertThat(script.getRepeat().reason()).isEqualTo(AVOIDABLE_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 100, UNJUSTIFIED_REPEAT", "1, 100, UNDETERMINED_REPEAT", "0, 3100, AVOIDABLE_REPEAT"})
+    void shouldFailAnOwnerThatRetriesItsStepAfterTheCompletion(int successorHost, long completionMs, Reason expected) {
+        rerunAtGate(scriptStep(), new Sender(successorHost, 1), 1020, 10)
+                .addEvent(20, new ConnectionsReset(A, 1, 0))
+                .completeWorkflow(completionMs)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldNotExplainARepeatByAPauseUnderConnectionOwnership() {
         assertThat(scriptConnectionOwnership()

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict;
 
+import static dev.effectcert.plan.Fault.Kind.PAUSE;
 import static dev.effectcert.plan.Fault.Kind.WITHHELD_ACK;
 import static dev.effectcert.plan.Partition.Target.WITNESS;
 import static dev.effectcert.verdict.History.A;
@@ -48,6 +49,29 @@ class FailedAttemptRuleTest {
         scriptRepeat(900).partitionHost(A, WITNESS, 11, 1050).assertRepeat(UNDETERMINED_REPEAT);
         scriptRepeat(700).partitionHost(A, WITNESS, 11, 1050).assertRepeat(UNJUSTIFIED_REPEAT);
         scriptRepeat(4000).partitionHost(A, WITNESS, 1200, 3900).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 10, AVOIDABLE_REPEAT", "10, 2990, UNJUSTIFIED_REPEAT", "2990, 2990, UNJUSTIFIED_REPEAT"})
+    void shouldNotDateAHeldAttemptBeforeItsGateOpened(long entryMs, long openingMs, Reason expected) {
+        scriptStep()
+                .partitionHost(A, WITNESS, 5, 3000)
+                .holdAtGate(A, "first", entryMs, openingMs)
+                .sendEffect(B, "second", 1500)
+                .sendEffect(A, "first", 3000)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "11, 1200, 1210, AVOIDABLE_REPEAT",
+        "11, 1000, 1210, UNDETERMINED_REPEAT",
+        "100, 1200, 1210, UNDETERMINED_REPEAT",
+        "11, 1900, 1210, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainARerunAfterAPauseThatKeptTheAckFromItsSender(
+            long startMs, long endMs, long rerunMs, Reason expected) {
+        scriptRepeat(rerunMs).injectFault(PAUSE, A, startMs, endMs).assertRepeat(expected);
     }
 
     @Test

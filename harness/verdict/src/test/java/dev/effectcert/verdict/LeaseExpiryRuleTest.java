@@ -177,6 +177,18 @@ class LeaseExpiryRuleTest {
         script.injectFault(PAUSE, A, -700, -450).assertRepeat(EXPLAINED_REPEAT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1600, EXPLAINED_REPEAT", "1300, UNDETERMINED_REPEAT"})
+    void shouldCountAnEarlierOutageThatPostponedTheLastRenewal(long successorMs, Reason expected) {
+        scriptStep()
+                .crashServices(-600, -100)
+                .sendNeighbor(-1, A, 0)
+                .injectFault(PAUSE, A, 5, 3000)
+                .sendEffect(B, "second", successorMs)
+                .sendEffect(A, "first", 3005)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldBlockIfOnlyAStatusRequestShowsASlowStore() {
         scriptRepeat(2500).addEvent(2400, new StatusDelayed(A, 2_000_000_000)).assertRepeat(UNDETERMINED_REPEAT);

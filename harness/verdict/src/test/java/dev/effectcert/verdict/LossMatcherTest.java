@@ -228,7 +228,7 @@ class LossMatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2100, UNDETERMINED_REPEAT", "900, UNDETERMINED_REPEAT", "700, UNJUSTIFIED_REPEAT"})
+    @CsvSource({"2100, UNDETERMINED_REPEAT", "1100, UNDETERMINED_REPEAT", "900, UNJUSTIFIED_REPEAT"})
     void shouldNotRuleOutTheExpiryOfASuccessorThatTookOverAtOnce(long thirdMs, Reason expected) {
         scriptScenario()
                 .sendEffect(A, "first", 10)

@@ -97,8 +97,8 @@ class MissingEffectClassifierTest {
 
     @Test
     void shouldExcuseAnAbandonedStepByAPauseOfAnotherHostOnlyAfterATimeout() {
-        abandonUntil(700).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
-        abandonUntil(959).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
+        abandonUntil(959).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        abandonUntil(1100).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
         abandonUntil(1900).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
         abandonUntil(2000).injectFault(PAUSE, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
     }

@@ -99,8 +99,8 @@ class SimulatedCounterexamplesTest {
     @CsvSource({
         "true, 1400, UNDETERMINED_REPEAT",
         "false, 1400, UNDETERMINED_REPEAT",
-        "true, 900, UNDETERMINED_REPEAT",
-        "true, 700, UNJUSTIFIED_REPEAT"
+        "true, 1000, UNDETERMINED_REPEAT",
+        "true, 900, UNJUSTIFIED_REPEAT"
     })
     void shouldNotFailAWorkflowLeaseThatWasPartlyUsedWhenItsStepBegan(
             boolean ownerSentDependency, long repeatMs, Reason expected) {

@@ -34,7 +34,6 @@ public final class RepeatClassifier {
     private final EngineTraits traits;
 
     public RepeatClassifier(RunHistory history) {
-
         this.history = history;
         timeouts = EngineTimeouts.fromPlan(history.plan());
         traits = history.run().manifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
@@ -77,7 +76,6 @@ public final class RepeatClassifier {
     private Finding describeExplained(StepRecords step, Match match) {
         boolean isAvoidable =
                 match.losses().stream().anyMatch(loss -> loss.type().isAvoidable());
-
         return createFinding(
                 step,
                 isAvoidable ? Reason.AVOIDABLE_REPEAT : Reason.EXPLAINED_REPEAT,

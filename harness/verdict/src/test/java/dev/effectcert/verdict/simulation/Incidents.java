@@ -30,6 +30,10 @@ final class Incidents {
         incidents.add(new Incident(exposure, host, startNs, endNs));
     }
 
+    boolean hasNoise() {
+        return incidents.stream().anyMatch(incident -> incident.exposure() == Exposure.NOISE);
+    }
+
     /** Returns the exposure of {@code hosts} from {@code startNs} to {@code endNs}. An earlier fault can have
      * aftereffects, and the time of a later one may be uncertain, so both count as noise. */
     Exposure findExposure(IntPredicate hosts, long startNs, long endNs) {

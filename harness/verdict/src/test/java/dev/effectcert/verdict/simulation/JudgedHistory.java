@@ -35,6 +35,7 @@ record JudgedHistory(
         long seed,
         EngineDesign design,
         boolean hasOnlyNoise,
+        boolean hasNoise,
         List<JudgedStep> steps,
         Set<String> faultNames,
         List<String> errors) {
@@ -94,6 +95,7 @@ record JudgedHistory(
                 simulation.evidence.getRun().seed(),
                 context.design(),
                 simulation.hasOnlyNoise,
+                context.truth().incidents.hasNoise() || context.design().healthLatencyNs() > 0,
                 steps,
                 listFaultNames(simulation),
                 errors);

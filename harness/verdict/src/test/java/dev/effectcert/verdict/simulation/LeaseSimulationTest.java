@@ -72,6 +72,16 @@ class LeaseSimulationTest {
         assertThat(Collections.frequency(outcomes, Outcome.PASS)).isGreaterThan(outcomes.size() * 96 / 100);
     }
 
+    @Test
+    void shouldPassNearlyAllRepeatsOfCorrectEnginesWithoutNoise() {
+        List<Outcome> outcomes = histories.stream()
+                .filter(history -> !history.hasViolation() && history.hasRepeat() && !history.hasNoise())
+                .map(JudgedHistory::getOutcome)
+                .toList();
+        assertThat(outcomes).hasSizeGreaterThan(histories.size() / 40);
+        assertThat(100 * Collections.frequency(outcomes, Outcome.PASS)).isGreaterThan(99 * outcomes.size());
+    }
+
     /** The oracle permits any outcome for one violation beside a fault, so their shares show a lenient rule too.
      * The limits are those of the default seeds. */
     @Test
@@ -81,8 +91,8 @@ class LeaseSimulationTest {
                 .map(JudgedHistory::getOutcome)
                 .toList();
 
-        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThan(outcomes.size() * 43 / 100);
-        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThan(outcomes.size() * 19 / 100);
+        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThan(outcomes.size() * 48 / 100);
+        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThan(outcomes.size() * 16 / 100);
     }
 
     @Test

@@ -29,6 +29,9 @@ record SummaryTable(List<JudgedHistory> histories) {
         }
         text.append(formatRow("Correct engine, with a repeat", isCorrect.and(JudgedHistory::hasRepeat)))
                 .append(formatRow(
+                        "Correct engine, with a repeat and no noise",
+                        isCorrect.and(JudgedHistory::hasRepeat).and(history -> !history.hasNoise())))
+                .append(formatRow(
                         "Correct engine, with an abandonment", isCorrect.and(JudgedHistory::hasMissingEffect)))
                 .append(formatRow(
                         "Mutant, no violation", isCorrect.or(hasViolation).negate()));
@@ -36,6 +39,9 @@ record SummaryTable(List<JudgedHistory> histories) {
             text.append(formatRow(
                     "Violation, exposure " + formatName(exposure), history -> history.hasViolationWith(exposure)));
         }
+        text.append(formatRow(
+                "Violation, exposure fault, no noise",
+                history -> history.hasViolationWith(Exposure.FAULT) && !history.hasNoise()));
         text.append("\n| Mutant | Histories | Violating | fail/blocked/pass |\n|---|---|---|---|\n");
         for (Mutation mutation : Mutation.values()) {
             Predicate<JudgedHistory> isMutant = history -> history.design().hasMutation(mutation);

@@ -17,10 +17,8 @@ final class CompletionWriteRule implements LossRule {
     public Stream<Loss> streamLosses(Handover handover) {
         EngineTimeouts timeouts = handover.timeouts();
         long requiredNs = timeouts.hasTakeover() ? timeouts.takeoverNs() : timeouts.ackNs();
-        Stream<Disturbance> longHolds = handover.owner()
-                .streamHolds()
-                .filter(hold -> hold.period().getLengthNs() >= requiredNs)
-                .filter(hold -> hold.kind() != Kind.PAUSE || !timeouts.hasConnectionOwnership());
+        Stream<Disturbance> longHolds =
+                handover.owner().streamHolds().filter(hold -> hold.period().getLengthNs() >= requiredNs);
         Stream<Disturbance> delays = handover.owner()
                 .streamStoreDelays()
                 .filter(delay -> delay.kind() != Kind.SERVICE_OUTAGE)
@@ -40,8 +38,7 @@ final class CompletionWriteRule implements LossRule {
             // A paused owner notices nothing, and one that is cut off cannot release the step. The end is recorded
             // late.
             boolean waitsForEnd = cause.kind() == Kind.PAUSE || (handover.needsProof() && !handover.isRerunByOwner());
-            long releaseNs =
-                    waitsForEnd ? cause.getEndNs() - handover.timeouts().stallNs() : failureNs;
+            long releaseNs = waitsForEnd ? cause.getEndNs() - handover.getRecordDelayNs() : failureNs;
             return Stream.of(handover.createLoss(type, Math.max(failureNs, releaseNs), cause))
                     .filter(_ -> failureNs <= cause.getEndNs());
         });

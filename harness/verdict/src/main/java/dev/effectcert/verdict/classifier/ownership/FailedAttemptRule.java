@@ -21,8 +21,12 @@ final class FailedAttemptRule implements LossRule {
         List<Disturbance> delays = handover.owner().disturbances().stream()
                 .filter(delay -> switch (delay.kind()) {
                     case LATE_ACK, CLOSED_ATTEMPT, WITNESS_PARTITION, AGENT_STALL, HOST_STALL -> true;
-                    // A paused sender has its ack in time, although it may see its timer first.
-                    case PAUSE -> !handover.needsProof();
+                    // A resumed sender may see its timer before the ack.
+                    case PAUSE ->
+                        !handover.needsProof()
+                                || handover.owner().attemptTimesNs().stream()
+                                        .anyMatch(sentNs ->
+                                                sentNs + handover.timeouts().ackNs() <= delay.getEndNs());
                     default -> false;
                 })
                 .toList();
@@ -36,15 +40,17 @@ final class FailedAttemptRule implements LossRule {
         EngineTimeouts timeouts = handover.timeouts();
         long requiredNs = handover.needsProof() ? timeouts.ackNs() : timeouts.ackNs() * 3 / 4;
         long recordDelayNs = timeouts.getRecordDelayNs();
-        // A shorter wait than the stall threshold has no record, and a held attempt is recorded on its release.
-        long unrecordedNs = handover.needsProof() ? recordDelayNs : timeouts.stallNs();
+        // A held attempt is recorded on its release.
+        TimeRange reach = new TimeRange(period.minNs() - handover.getRecordDelayNs(), period.maxNs() + recordDelayNs);
+        long earliestSendNs = Math.max(handover.claimNs(), handover.owner().gateOpeningNs());
         List<Long> attemptTimesNs = handover.owner().attemptTimesNs();
         return (attemptTimesNs.isEmpty() ? Stream.of(period.minNs()) : attemptTimesNs.stream())
-                .filter(new TimeRange(period.minNs() - unrecordedNs, period.maxNs() + recordDelayNs)::containsTime)
-                .map(attemptNs -> Math.max(handover.claimNs(), Math.min(attemptNs, period.minNs())))
+                .filter(reach::containsTime)
+                .map(attemptNs -> Math.max(earliestSendNs, Math.min(attemptNs, period.minNs())))
                 .filter(sentNs -> sentNs + requiredNs <= period.maxNs())
                 .limit(1)
                 .map(sentNs -> Math.max(handover.claimNs(), sentNs - recordDelayNs) + requiredNs)
-                .map(timeoutNs -> handover.createLoss(TYPE, timeoutNs, Disturbance.findMainCause(delays, period)));
+                .map(timeoutNs -> handover.createLoss(
+                        TYPE, handover.findResumptionNs(timeoutNs), Disturbance.findMainCause(delays, period)));
     }
 }

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.history.Disturbance;
+import dev.effectcert.verdict.history.Disturbance.Kind;
 import dev.effectcert.verdict.history.TimeRange;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ record Handover(
         return certainty == Certainty.PROVEN;
     }
 
+    /** Returns by how much a record is taken to have followed its event. */
+    long getRecordDelayNs() {
+        return needsProof() ? timeouts.getRecordDelayNs() : timeouts.stallNs();
+    }
+
     /** Returns the period in which the owner was recording the step's completion, or all of an abandoned execution. */
     TimeRange findCommitPeriod() {
         long startNs = owner.attemptTimesNs().isEmpty()
@@ -41,6 +47,14 @@ record Handover(
     /** Returns when a lease ends that {@code cause} keeps from being renewed. An owner renews it before half is used. */
     long findLeaseExpiryNs(Disturbance cause) {
         return Math.max(claimNs + timeouts.takeoverNs(), cause.getStartNs() + timeouts.takeoverNs() / 2);
+    }
+
+    /** Returns when the owner can act on a timeout at {@code timeNs}, which it does not notice while it is paused. */
+    long findResumptionNs(long timeNs) {
+        return owner.streamDisturbances(Kind.PAUSE)
+                .filter(pause -> pause.getStartNs() + timeouts.stallNs() <= timeNs)
+                .mapToLong(pause -> pause.getEndNs() - getRecordDelayNs())
+                .reduce(timeNs, Math::max);
     }
 
     /** Creates a loss at {@code timeNs}, or at the claim if that is later. */

@@ -34,12 +34,13 @@ final class LeaseExpiryRule implements LossRule {
     private static Loss createExpiry(Handover handover, Disturbance hold) {
         long takeoverNs = handover.timeouts().takeoverNs();
         // A host that is cut off gets a new step only when the fault ends.
-        boolean blocksClaim =
-                (hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION) && !handover.continuesWorkflow();
+        boolean blocksClaim = (hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
+                && !handover.continuesWorkflow()
+                && hold.getStartNs() < handover.owner().startNs();
         long ownClaimNs = Math.max(handover.owner().dependencyNs(), blocksClaim ? hold.getEndNs() : handover.claimNs());
-        // An earlier hold can have postponed the last renewal by its own length.
+        // An earlier hold or outage can have postponed the last renewal by its own length.
         long postponementNs = new TimeRange(hold.getStartNs() - takeoverNs / 2, hold.getStartNs())
-                .measureOverlapNs(Disturbance.mergePeriods(handover.owner().streamHolds()));
+                .measureOverlapNs(Disturbance.mergePeriods(handover.owner().streamStoreDelays()));
         long agedExpiryNs = Math.max(hold.getStartNs() + takeoverNs - postponementNs, ownClaimNs);
         return agedExpiryNs < handover.claimNs() + takeoverNs
                 ? handover.createLoss(AGED_TYPE, agedExpiryNs, hold)

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.classifier.ownership;
 
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.history.Clocks;
 import dev.effectcert.verdict.history.Disturbance;
@@ -144,8 +145,12 @@ public final class LossMatcher {
             return idleNs <= (builder.followsDependent(owner.start()) ? 0 : timeouts.stallNs());
         }
         // An owner whose completion write took effect after all has no successor that could be slow.
+        Loss loss = losses.getLast();
+        boolean isOwnRetry = loss.type().isAvoidable()
+                && loss.executor().equals(owner.executor())
+                && owner.start().event() instanceof GateEntered;
         return idleNs
-                <= (losses.getLast().type().equals(CompletionWriteRule.DOUBT_TYPE)
+                <= (isOwnRetry || loss.type().equals(CompletionWriteRule.DOUBT_TYPE)
                         ? timeouts.stallNs()
                         : timeouts.recoveryNs());
     }

@@ -203,8 +203,12 @@ final class OwnershipBuilder {
     private long findGateOpeningNs(List<Recorded<Attempt>> attempts, int agent) {
         String executionId =
                 attempts.isEmpty() ? "" : attempts.getFirst().event().executionId();
-        return step.findEvent(GateOpened.class, opening -> opening.executionId().equals(executionId))
-                .map(opening -> selectStartNs(opening, agent))
+        return Optional.<Recorded<?>>empty()
+                .or(() -> step.findEvent(
+                        GateOpened.class, opening -> opening.executionId().equals(executionId)))
+                .or(() -> step.findEvent(
+                        GateEntered.class, entry -> entry.executionId().equals(executionId)))
+                .map(record -> selectStartNs(record, agent))
                 .orElse(-TimeRange.INFINITY_NS);
     }
 
