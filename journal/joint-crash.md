@@ -1,5 +1,7 @@
 # Scenarios with more than one crash
 
+Scenarios have since [become experiments](one-mechanism.md), which replaced this design.
+
 ## Problem
 
 A model that had read only the docs wrote an engine in Node.js with six defects of its own choice. Five got `pass` under `quick`, and no

@@ -1,5 +1,7 @@
 # When a scenario ends
 
+Scenarios have since [become experiments](one-mechanism.md), which replaced this design.
+
 ## Problem
 
 A fault must last until its interleaving has happened, and every second after that is harness time. The reference engine

@@ -1,5 +1,7 @@
 # A pass needs every scenario
 
+Scenarios have since [become experiments](one-mechanism.md), which replaced this design.
+
 ## Problem
 
 A scenario could be skipped, or be hit by another scenario's fault, and the run still passed: only crashes, pauses and partitions had a

@@ -72,8 +72,7 @@ final class PhaseRunner {
                 progress,
                 races,
                 new Breakpoints(recorder),
-                new FaultInjector(context, deployment, faultLog),
-                faultLog);
+                new FaultInjector(context, deployment, faultLog));
 
         load = new LoadRunner(components);
         hooks.bindComponents(components);

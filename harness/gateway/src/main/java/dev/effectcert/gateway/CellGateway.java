@@ -1,12 +1,10 @@
 package dev.effectcert.gateway;
 
-import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** A cell's view of the gateway, whose sockets, order of records and seal all deployments share. */
 record CellGateway(Tenant tenant, String url, SenderCredentials credentials, Sequencer sequencer, GatewayLoops loops)
@@ -19,11 +17,6 @@ record CellGateway(Tenant tenant, String url, SenderCredentials credentials, Seq
     @Override
     public Recorder getRecorder() {
         return this;
-    }
-
-    @Override
-    public void setRecordListener(Consumer<EvidenceRecord> listener) {
-        sequencer.setCellListener(tenant.getCell(), listener);
     }
 
     @Override

@@ -1,11 +1,9 @@
 package dev.effectcert.gateway;
 
-import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * The gateway as one deployment sees it: the main one, or a cell. Each has its own hosts, steps and records. Methods
@@ -19,9 +17,6 @@ public interface DeploymentGateway {
 
     /** Replaces the receiver of the valid requests. */
     void setHooks(GatewayHooks hooks);
-
-    /** Replaces the listener that gets each further record, in order. It runs under a lock, and must not block or record. */
-    void setRecordListener(Consumer<EvidenceRecord> listener);
 
     /** Returns the bearer token of {@code sender}, which is the same on every call and valid for the whole run. */
     String issueCredential(Sender sender);

@@ -1,19 +1,21 @@
 package dev.effectcert.gateway;
 
+import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The witness's HTTP endpoint for the hosts of one run on one agent. Methods are thread-safe and never block. */
 public interface Gateway extends DeploymentGateway {
     /**
-     * Adds the cell numbered {@code cell}. Its record listener gets what
-     * {@link dev.effectcert.evidence.cell.CellEvidence} will hold.
+     * Adds the cell numbered {@code cell}. {@code listener} gets, in order, what
+     * {@link dev.effectcert.evidence.cell.CellEvidence} will hold. It runs under a lock, and must not block or record.
      */
-    DeploymentGateway openCell(int cell);
+    DeploymentGateway openCell(int cell, Consumer<EvidenceRecord> listener);
 
     GatewayCounters getCounters();
 

@@ -116,15 +116,11 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public DeploymentGateway openCell(int cell) {
+    public DeploymentGateway openCell(int cell, Consumer<EvidenceRecord> listener) {
+        sequencer.setCellListener(cell, listener);
         Tenant tenant = new Tenant(cell, new GatewayHooks() {});
         tenants.add(tenant);
         return new CellGateway(tenant, url, credentials, sequencer, loops);
-    }
-
-    @Override
-    public void setRecordListener(Consumer<EvidenceRecord> listener) {
-        sequencer.setRecordListener(listener);
     }
 
     @Override

@@ -35,7 +35,7 @@ final class Sequencer {
     private final QuietTracker quiet;
     private final BitSet deliveredSteps;
     private final int agent;
-    private Consumer<EvidenceRecord> recordListener = _ -> {};
+
     private final Map<Integer, Consumer<EvidenceRecord>> listenersByCell = new HashMap<>();
     private State state = State.OPEN;
     private long preparedQuietStartNs;
@@ -50,10 +50,6 @@ final class Sequencer {
         quietWindowNs = plan.getQuietWindow().toNanos();
         quiet = new QuietTracker(plan.getProfile().windows().canaryLapse());
         deliveredSteps = new BitSet(plan.getStepCount());
-    }
-
-    synchronized void setRecordListener(Consumer<EvidenceRecord> listener) {
-        recordListener = listener;
     }
 
     synchronized void setCellListener(int cell, Consumer<EvidenceRecord> listener) {
@@ -150,10 +146,7 @@ final class Sequencer {
     private void notifyListeners(EvidenceRecord record) {
         if (record.event() instanceof InCell(int cell, Event event)) {
             listenersByCell.getOrDefault(cell, _ -> {}).accept(new EvidenceRecord(record.id(), record.timeNs(), event));
-            return;
-        }
-        recordListener.accept(record);
-        if (CellEvidence.concernsEveryCell(record.event())) {
+        } else if (CellEvidence.concernsEveryCell(record.event())) {
             listenersByCell.values().forEach(listener -> listener.accept(record));
         }
     }

@@ -26,10 +26,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class GatewayCellTest extends GatewayFixture {
     private List<DeploymentGateway> cells;
 
+    private final List<Event> events = new CopyOnWriteArrayList<>();
+
     @BeforeEach
     void openCells() throws IOException {
         startGateway();
-        cells = List.of(gateway.openCell(0), gateway.openCell(1));
+        cells = List.of(gateway.openCell(0, record -> events.add(record.event())), gateway.openCell(1, _ -> {}));
     }
 
     @Test
@@ -102,8 +104,6 @@ class GatewayCellTest extends GatewayFixture {
 
     @Test
     void shouldPassListenerTheRecordsOfItsCellAndOfTheAgent() {
-        List<Event> events = new CopyOnWriteArrayList<>();
-        cells.getFirst().setRecordListener(record -> events.add(record.event()));
 
         cells.getFirst().getRecorder().recordEvent(new HostStarting(HOST));
         cells.getLast().getRecorder().recordEvent(new HostReady(HOST));

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Consecutive hosts that share an agent, so that one monotonic clock orders each of their races and scenarios. */
+/** Consecutive hosts that share an agent, so that one monotonic clock orders each of their races. */
 public record HostGroup(int index, int firstHost, int hostCount) {
     public boolean containsHost(int host) {
         return host >= firstHost && host < firstHost + hostCount;

@@ -2,7 +2,6 @@ package dev.effectcert.plan;
 
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
-import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
@@ -13,11 +12,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The workflows, races and faults of a run, either drawn from its seed or decoded from its stored schedule. */
 public final class Plan {
@@ -129,8 +129,7 @@ public final class Plan {
                 profile,
                 manifest,
                 new PlanSettings(settings.certifying(), settings.thresholds(), settings.payloads(), gatedSteps),
-                new Schedule(
-                        List.of(hosts), List.of(), List.of(), getScenarios(), faults, workflows, PairSchedule.EMPTY),
+                new Schedule(List.of(hosts), faults, workflows),
                 _ -> computeScheduleDigest());
     }
 
@@ -187,10 +186,8 @@ public final class Plan {
         return !getScenarios().isEmpty() && profile.findExperiments().isEmpty();
     }
 
-    public Optional<Scenario> findScenario(Experiment experiment) {
-        return getScenarios().stream()
-                .filter(scenario -> scenario.experiment().equals(experiment))
-                .findFirst();
+    public Map<Experiment, Scenario> indexScenarios() {
+        return getScenarios().stream().collect(Collectors.toMap(Scenario::experiment, Function.identity()));
     }
 
     public List<Fault> getFaults() {

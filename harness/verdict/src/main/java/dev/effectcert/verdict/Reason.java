@@ -206,7 +206,7 @@ public enum Reason {
     SCENARIO_NOT_STAGED(
             UNOBSERVABLE,
             "No attempt at a scenario forced the interleaving that it tests.",
-            "Make a gated step's body call /v1/gate-entries within windows.barrierTimeout of its dispatch, and recover an interrupted step within recoveryDeadline."),
+            "Make a gated step's body call /v1/gate-entries, and recover an interrupted step within recoveryDeadline."),
     EXPERIMENT_NOT_LANDED(
             UNOBSERVABLE,
             "A required experiment never landed: its point was not reached, its action was not applied, or the engine stalled in every attempt.",

@@ -31,7 +31,7 @@ public sealed interface FaultEvent extends Event {
         /** The target was down, or under another fault. */
         TARGET_UNAVAILABLE,
         NOT_CONFIRMED,
-        /** The fault belongs to a spare scenario that did not run. */
+        /** In bundle formats 1 and 2, the fault belongs to a spare scenario that did not run. */
         UNUSED_SPARE
     }
 

@@ -13,7 +13,7 @@ public sealed interface RunEvent extends Event {
     /** The agent starts no further work, because the evidence so far shows a violation. The run cannot pass. */
     record RemainingWorkSkipped() implements RunEvent {}
 
-    /** Recorded for each scenario that ran, spares included. */
+    /** In bundle formats 1 and 2, recorded for each scenario that ran, spares included. */
     record ScenarioEnded(int scenario, ScenarioResult result) implements RunEvent {}
 
     /**

@@ -60,8 +60,7 @@ final class ProcessCell implements Cell, AutoCloseable {
         this.tasks = tasks;
         this.launcher = launcher;
         plan = context.plan();
-        gateway = context.gateway().openCell(number);
-        gateway.setRecordListener(record -> {
+        gateway = context.gateway().openCell(number, record -> {
             // These two are most of an agent's records, and say nothing about an experiment.
             if (!(record.event() instanceof ClockMarker || record.event() instanceof CanaryPlanted)) {
                 records.add(record);

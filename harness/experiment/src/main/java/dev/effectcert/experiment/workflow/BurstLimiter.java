@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /**
- * Spreads out tasks that each keep a core busy, such as a host's start or its first workflow. All at once, they would
+ * Spreads out tasks that each keep a core busy, such as a host's first workflow. All at once, they would
  * starve the agent and the hosts that hold leases. Thread-safe.
  */
-public final class BurstLimiter {
+final class BurstLimiter {
     private static final int MIN_CONCURRENCY = 4;
     /** A longer task may be waiting instead of computing. */
     private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(1);
@@ -19,7 +19,7 @@ public final class BurstLimiter {
     private final Duration permitTimeout;
     private final Semaphore permits;
 
-    public BurstLimiter(TaskScope tasks) {
+    BurstLimiter(TaskScope tasks) {
         this(
                 tasks,
                 PERMIT_TIMEOUT,
@@ -33,7 +33,7 @@ public final class BurstLimiter {
     }
 
     /** Waits for a permit, and returns when {@code task} has ended. */
-    public void runTask(Runnable task) {
+    void runTask(Runnable task) {
         Waits.acquirePermit(permits);
         CompletableFuture<?> completion = tasks.forkTask(task);
         try {

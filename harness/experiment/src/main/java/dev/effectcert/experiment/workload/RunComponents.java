@@ -2,7 +2,6 @@ package dev.effectcert.experiment.workload;
 
 import dev.effectcert.experiment.fault.Breakpoints;
 import dev.effectcert.experiment.fault.FaultInjector;
-import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.race.Races;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.workflow.ProgressMonitor;
@@ -15,5 +14,4 @@ public record RunComponents(
         ProgressMonitor progress,
         Races races,
         Breakpoints breakpoints,
-        FaultInjector faults,
-        FaultLog faultLog) {}
+        FaultInjector faults) {}

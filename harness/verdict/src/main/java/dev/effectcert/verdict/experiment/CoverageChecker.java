@@ -11,7 +11,6 @@ import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
-import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
@@ -37,14 +36,14 @@ import java.util.stream.Collectors;
 /** Checks that every workflow was traced and that every required experiment landed. */
 final class CoverageChecker {
     private final RunDescription run;
-    private final Plan runPlan;
+    private final Map<Experiment, Scenario> scenarios;
     private final int cellCount;
     private final Map<Class<?>, List<EvidenceRecord>> recordsByType;
     private final List<Recorded<AgentDropped>> drops;
 
-    CoverageChecker(RunDescription run, Plan runPlan, List<CellEvidence> cells) {
+    CoverageChecker(RunDescription run, Map<Experiment, Scenario> scenarios, List<CellEvidence> cells) {
         this.run = run;
-        this.runPlan = runPlan;
+        this.scenarios = scenarios;
         cellCount = cells.size();
         recordsByType = cells.stream()
                 .flatMap(cell -> cell.getRecords().stream())
@@ -66,7 +65,8 @@ final class CoverageChecker {
                     .forEach(experiment ->
                             planned.merge(experiment, record.event().required(), Boolean::logicalOr));
         }
-        runPlan.getScenarios()
+        scenarios
+                .values()
                 .forEach(scenario -> planned.merge(scenario.experiment(), scenario.required(), Boolean::logicalOr));
         if (run.replay() != null) {
             planned.put(run.replay(), true);
@@ -159,7 +159,7 @@ final class CoverageChecker {
         Optional<ExperimentAttempt> undisturbed = attempts.stream()
                 .filter(attempt -> attempt.status() != ExperimentAttempt.Status.LAB_NOISE)
                 .findFirst();
-        Optional<Scenario> scenario = runPlan.findScenario(result.experiment());
+        Optional<Scenario> scenario = Optional.ofNullable(scenarios.get(result.experiment()));
         Reason engineReason = scenario.isPresent() ? Reason.SCENARIO_NOT_STAGED : Reason.EXPERIMENT_NOT_LANDED;
         return new Finding(
                 undisturbed.isPresent() ? engineReason : Reason.EXPERIMENT_DISTURBED,

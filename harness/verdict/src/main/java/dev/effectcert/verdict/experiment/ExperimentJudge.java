@@ -5,6 +5,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.checker.CellChecker;
@@ -28,15 +29,13 @@ public final class ExperimentJudge {
 
     public static JudgedCells judgeCells(EvidenceSource source, List<CellEvidence> cells) {
         RunDescription run = source.getRun();
-        if (run.replay() == null
-                && run.profile().findExperiments().isEmpty()
-                && source.getPlan().getScenarios().isEmpty()) {
+        Map<Experiment, Scenario> scenarios = source.getPlan().indexScenarios();
+        if (run.replay() == null && run.profile().findExperiments().isEmpty() && scenarios.isEmpty()) {
             return JudgedCells.NONE;
         }
-
-        CoverageChecker coverage = new CoverageChecker(run, source.getPlan(), cells);
+        CoverageChecker coverage = new CoverageChecker(run, scenarios, cells);
         List<JudgedCell> judged = cells.parallelStream()
-                .map(cell -> new JudgedCell(cell, coverage.isDropped(cell.getAgent())))
+                .map(cell -> new JudgedCell(cell, coverage.isDropped(cell.getAgent()), scenarios))
                 .toList();
         List<JudgedCells.RowFinding> findings = judged.stream()
                 .flatMap(cell -> cell.getFindings().stream())

@@ -43,8 +43,10 @@ final class JudgedCell {
     private final Map<Integer, RecordId> declarationsByWorkflow = new HashMap<>();
     private final List<RankedFinding> findings = new ArrayList<>();
     private final CellChecker checker;
+    private final Map<Experiment, Scenario> scenarios;
 
-    JudgedCell(CellEvidence cell, boolean isAgentDropped) {
+    JudgedCell(CellEvidence cell, boolean isAgentDropped, Map<Experiment, Scenario> scenarios) {
+        this.scenarios = scenarios;
         this.cell = cell;
         this.isAgentDropped = isAgentDropped;
         ExperimentAttempt.listAttempts(cell.getRecords(), cell.getPlan().getStallThreshold())
@@ -79,7 +81,7 @@ final class JudgedCell {
     private boolean isScenarioStep(int step) {
         return !isAgentDropped
                 && findDeclarer(findDeclaration(step))
-                        .flatMap(attempt -> cell.getPlan().findScenario(attempt.experiment()))
+                        .map(attempt -> scenarios.get(attempt.experiment()))
                         .isPresent();
     }
 
@@ -140,7 +142,7 @@ final class JudgedCell {
                 .orElse(null);
         findings.add(new RankedFinding(
                 requirement,
-                declarer.flatMap(attempt -> cell.getPlan().findScenario(attempt.experiment()))
+                declarer.map(attempt -> scenarios.get(attempt.experiment()))
                         .map(scenario -> nameScenario(finding, scenario))
                         .orElse(finding)
                         .withCell(cell.getCell(), experiment),

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /** Counts one requirement's findings and keeps the first few of each reason. The judging thread owns it. */
 public final class FindingCollector {
-    // The first are the clearest: races and staged scenarios have the lowest steps, and run on idle hosts.
+    // The first are the clearest: races have the lowest steps, and run on idle hosts.
     private static final int MAX_FINDINGS_PER_REASON = 5;
     private static final int MAX_EXPLAINED_REPEATS = 100;
 
