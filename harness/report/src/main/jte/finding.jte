@@ -30,12 +30,12 @@
         @endfor
       </table>
     @endif
-    <details>
-      <summary>Records of the step</summary>
-      <table>
+    <details open="${expanded}">
+      <summary>Records of the step${view.history().requests().isEmpty() ? "" : ", and the hosts' requests about its workflow"}</summary>
+      <table class="records">
         <tr><th class="number">Time</th><th>Record</th><th>Actor</th><th>Event</th></tr>
         @for(StepEvent event : view.events())
-          <tr class="${view.getFinding().records().contains(event.getId()) ? "cited" : null}">
+          <tr class="${view.getFinding().records().contains(event.getId()) ? "cited" : event.kind() == StepEvent.Kind.REQUEST ? "request" : null}">
             <td class="number">${event.formatTime()}</td>
             <td class="nowrap">${event.getId().toString()}</td>
             <td class="nowrap">${event.formatActor()}</td>
@@ -53,7 +53,9 @@
       <dt>Cited records</dt><dd><code>${view.getFinding().records().toString()}</code></dd>
     @endif
     @if(!view.history().listLogFiles().isEmpty())
-      <dt>Engine's output</dt><dd><code>${String.join(" ", view.history().listLogFiles())}</code></dd>
+      <dt>Engine's output</dt><dd><code>${String.join(" ", view.history().listLogFiles())}</code>
+        @if(!view.logLines().isEmpty())<pre class="log-lines">${String.join("\n", view.logLines())}</pre>@endif
+      </dd>
     @endif
     @if(!view.history().plannedStep().isEmpty())
       <dt>Full history</dt><dd><code>${RunCommands.formatExplain(report.commands().outputDirectory(), view.getFinding())}</code></dd>

@@ -1,6 +1,8 @@
 @import dev.effectcert.plan.experiment.Experiment
 @import dev.effectcert.report.html.FindingView
 @import dev.effectcert.report.html.HtmlReport
+@import dev.effectcert.report.text.ExperimentContrast
+@import java.util.List
 @param FindingView view
 @param HtmlReport report
 !{Experiment experiment = report.findReplayedExperiment(view.getFinding()).orElse(null);}
@@ -14,9 +16,14 @@
   @if(experiment != null)
     <dt>${view.getFinding().experiment() == null ? "Also shown by" : "Experiment"}</dt>
     <dd><code>${experiment.computeId()}</code> ${experiment.describeExperiment()}</dd>
+    !{List<String> variations = ExperimentContrast.listPassingVariations(experiment, report.cells().experiments().values());}
+    @if(!variations.isEmpty())
+      <dt>No violation in</dt><dd class="variations"><ul>@for(String variation : variations)<li>${variation}</li>@endfor</ul></dd>
+    @endif
     <dt>Replay</dt><dd><code class="command">${report.commands().formatReplay(view.getFinding().id())}</code></dd>
-  @else
-    <dt>Reproduce</dt><dd><code class="command">${report.commands().formatRun(report.run())}</code></dd>
+  @endif
+  @if(experiment == null || view.history().outlastsExperiment())
+    <dt>Reproduce</dt><dd>@if(experiment != null)Later faults or submissions preceded this finding, so it may need the whole run: @endif<code class="command">${report.commands().formatRun(report.run())}</code></dd>
   @endif
 </dl>
 @if(!view.events().isEmpty())

@@ -44,6 +44,8 @@
   .number { text-align: right; font-variant-numeric: tabular-nums; }
   .number, .nowrap, td .badge { white-space: nowrap; }
   tr.unmet, tr.cited { background: var(--tint); }
+  .records td { padding: 2px 8px; }
+  tr.request { color: var(--blue); }
   .badge { padding: 2px 10px; border-radius: 12px; background: var(--tint); color: var(--color); font-size: 12px; font-weight: 600; }
   h2 .badge { vertical-align: middle; }
   .unmet .badge { background: var(--color); color: var(--card); }

@@ -3,45 +3,49 @@ package dev.effectcert.system;
 import static dev.effectcert.system.Browser.MARKUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
-import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.evidence.StreamId;
-import dev.effectcert.evidence.bundle.Bundle;
-import dev.effectcert.evidence.bundle.BundleWriter;
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
+import dev.effectcert.evidence.event.ExperimentEvent.ObservedRequest;
+import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
+import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
+import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
+import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
-import dev.effectcert.plan.Profiles;
-import dev.effectcert.protocol.Json;
-import dev.effectcert.protocol.config.YamlFiles;
-import dev.effectcert.protocol.manifest.Manifests;
-import dev.effectcert.report.RunOutput;
-import dev.effectcert.report.SigningKey;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.HostGroup;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.report.text.Formats;
-import dev.effectcert.report.text.RunCommands;
-import dev.effectcert.verdict.Judge;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
-import org.openqa.selenium.Point;
 import org.openqa.selenium.WebElement;
 
 @Tag("browser")
 class ReportPageTest {
+    private static final Sender OWNER = new Sender(0, 1);
+    private static final Sender RIVAL = new Sender(1, 1);
+
     @TempDir
     Path directory;
 
@@ -54,7 +58,7 @@ class ReportPageTest {
             assertThat(browser.driver.getTitle()).isEqualTo("fail: " + MARKUP + " (effectcert)");
             browser.awaitText("header", "FAIL", MARKUP, "exactly-once", "sha256:0");
             browser.awaitText("header .mark.repeat", "effect 2");
-            Point repeat = browser.findElement("header .mark.repeat").getLocation();
+            var repeat = browser.findElement("header .mark.repeat").getLocation();
             assertThat(repeat.getX()).isLessThan(1100);
             assertThat(repeat.getY()).isLessThan(800);
 
@@ -97,6 +101,95 @@ class ReportPageTest {
         }
     }
 
+    @Test
+    void shouldTellTheStoryOfAnExperimentWithItsRequestsAndLogLines() throws IOException {
+        Files.writeString(
+                Files.createDirectory(directory.resolve("logs")).resolve("cell-0-host-1.log"),
+                "password=secret\nrecovering workflow-0 " + MARKUP + "\n");
+        Point point = Point.atStep(Point.Kind.EFFECT, 0);
+        ObservedRequest request =
+                new ObservedRequest(1, "SELECT " + MARKUP, ObservedRequest.Reply.EMPTY, 1, 950_000_000, 950_000_000);
+        String url = new ReportFixture()
+                .addExperiment(
+                        new Injection(point, ActionKind.CRASH_SERVICES, Release.PAST_TIMEOUTS),
+                        crashServices(0, createDelivery(0, RIVAL), new RequestsObserved(0, List.of(request))))
+                .addExperiment(new Injection(point, ActionKind.CRASH_SERVICES, Release.AT_ONCE), crashServices(1))
+                // The map is drawn only from complete evidence.
+                .writeReport(
+                        directory,
+                        verdict -> verdict.withObject("/requirements/0").put("status", "met"));
+
+        try (Browser browser = new Browser(directory)) {
+            browser.driver.get(url);
+
+            browser.awaitText(
+                    "#first-finding",
+                    "sent the effect; the engine's services crashed and restarted; host 1",
+                    "the store had no record",
+                    "crash the services for longer than a lease",
+                    " replay ");
+            browser.awaitText("#first-finding .variations", "At the same point, crash the services.");
+            browser.awaitText("#first-finding .wide", "services");
+            browser.awaitText(".records .request", "host 1", "SELECT", "returned nothing");
+            browser.awaitText(".log-lines", "recovering workflow-0 " + MARKUP);
+            browser.awaitText(".map", "between the effect of step 0 and its ack", "X", "+");
+            assertThat(browser.driver.getPageSource()).doesNotContain("password=secret");
+        }
+    }
+
+    @Test
+    void shouldExplainPassOnFirstScreenInDarkTheme() throws IOException {
+        String url = new ReportFixture()
+                .addEvents(new FaultStarted(0, List.of(OWNER)), new FaultHealed(0))
+                .writeReport(directory, verdict -> {
+                    verdict.put("outcome", "pass");
+                    verdict.withObject("coverage")
+                            .put("explainedRepeatCount", 7)
+                            .put("avoidableRepeatCount", 2)
+                            .put("abandonedStepCount", 1);
+                });
+
+        try (Browser browser = new Browser(directory)) {
+            browser.driver.executeCdpCommand(
+                    "Emulation.setEmulatedMedia",
+                    Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", "dark"))));
+            browser.driver.get(url);
+
+            browser.awaitText(
+                    "#meaning",
+                    "Each step has one effect",
+                    "Ignore a deliveryId",
+                    "7 steps ran again, 2 of them avoidably",
+                    "abandoned 1 step",
+                    "Clock skew");
+            assertThat(browser.findElement("#meaning li").getLocation().getY()).isLessThan(800);
+            assertThat(browser.findElement("body").getCssValue("background-color"))
+                    .isEqualTo("rgba(18, 22, 28, 1)");
+            browser.awaitText(
+                    ".chart",
+                    Formats.formatConstant(ReportFixture.describeRun()
+                            .createPlan()
+                            .getFaults()
+                            .getFirst()
+                            .kind()));
+        }
+    }
+
+    @Test
+    void shouldShowTheEndOfAStartupErrorAndClaimNoQuietWindow() throws IOException {
+        String error = "host 0 exited\n" + "a line of its log\n".repeat(100) + "No such module";
+        String url = new ReportFixture()
+                .addEvents(new PhaseAbandoned(Phase.HOSTS, error))
+                .writeReport(directory, _ -> {});
+
+        try (Browser browser = new Browser(directory)) {
+            browser.driver.get(url);
+
+            browser.awaitText("header", "with no quiet window");
+            browser.awaitText("main", "No such module");
+        }
+    }
+
     private static Attempt createAttempt(int host) {
         return new Attempt(
                 0,
@@ -107,29 +200,43 @@ class ReportPageTest {
                 MARKUP);
     }
 
+    private static Attempt createDelivery(int step, Sender sender) {
+        String id = "execution-%d-%d".formatted(step, sender.host());
+        Plan cellPlan = ReportFixture.describeRun()
+                .createPlan()
+                .createCellPlan(new HostGroup(0, 0, 3), List.of(), List.of(), new TreeSet<>());
+        return new Attempt(step, sender, "step-" + step, id, id, cellPlan.getPayload(step));
+    }
+
+    private static Event[] crashServices(int step, Event... laterEvents) {
+        return Stream.concat(
+                        Stream.<Event>of(
+                                createDelivery(step, OWNER),
+                                new PointReached(0, OWNER.host()),
+                                new FaultDeclared(new Fault(
+                                        step,
+                                        Fault.Kind.CRASH,
+                                        Fault.Anchor.WORKFLOW_STARTED,
+                                        Fault.Role.SERVICES,
+                                        0,
+                                        step,
+                                        List.of(),
+                                        null,
+                                        0)),
+                                new FaultStarted(step, List.of()),
+                                new FaultLanded(step, false),
+                                new ActionApplied(0),
+                                new FaultHealed(step)),
+                        Stream.of(laterEvents))
+                .toArray(Event[]::new);
+    }
+
     private void writeReport() throws IOException {
-        List<Event> events = new ArrayList<>();
+        ReportFixture fixture = new ReportFixture();
         // More columns precede the repeat than fit the page's width.
         for (int retry = 0; retry < 10; retry++) {
-            events.addAll(List.of(createAttempt(0), new WorkflowTimedOut(0, MARKUP)));
+            fixture.addEvents(createAttempt(0), new WorkflowTimedOut(0, MARKUP));
         }
-        events.addAll(List.of(createAttempt(1), new HarnessFailed("log: " + MARKUP)));
-        List<EvidenceRecord> records = IntStream.range(0, events.size())
-                .mapToObj(index -> new EvidenceRecord(new RecordId(0, index), index * 100_000_000L, events.get(index)))
-                .toList();
-        ObjectNode manifest =
-                YamlFiles.readTree(CommandProcess.LAUNCHER.resolveSibling("engines/reference/engine.yaml"));
-        Path manifestFile = Files.write(
-                directory.resolve("engine.yaml"),
-                Json.encode(manifest.put("name", MARKUP).put("version", MARKUP)));
-        RunDescription run = new RunDescription(
-                "run", "test", "sha256:0", 1, Manifests.load(manifestFile), Profiles.load(Profiles.QUICK), 1, 1, 1);
-        Bundle evidence =
-                BundleWriter.writeRecords(directory.resolve("evidence"), run, Map.of(new StreamId(0, 0, 0), records));
-        RunOutput.writeFiles(
-                directory,
-                Judge.judgeEvidence(evidence).encodeJson(),
-                SigningKey.generate(),
-                new RunCommands(MARKUP, Path.of(MARKUP)));
+        fixture.addEvents(createAttempt(1), new HarnessFailed("log: " + MARKUP)).writeReport(directory, _ -> {});
     }
 }

@@ -17,6 +17,7 @@ import dev.effectcert.report.UnjudgedVerdict;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.verdict.Judge;
+import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessTopology;
@@ -193,8 +194,10 @@ public final class RunExecution implements AutoCloseable {
                 .map(Checkpoint::abortCause)
                 .map(Progress.Failure::message)
                 .orElse(null);
+        // The report of a failure quotes the engine's logs. No other verdict waits for them.
+        List<String> earlyMissingLogs = verdict.outcome() == Outcome.FAIL ? collectLogs() : null;
         RunOutput.writeFiles(outputDirectory, evidence, verdictJson, context.signingKey(), files.getCommands());
-        List<String> missingLogs = collectLogs();
+        List<String> missingLogs = earlyMissingLogs != null ? earlyMissingLogs : collectLogs();
         RunResult result = new RunResult(verdict, true, abortCause);
         boolean hasOlderRules = verdict.rulesVersion() < Verdict.RULES_VERSION && !UnjudgedVerdict.isAbandoned(verdict);
         files.saveResults(

@@ -58,7 +58,7 @@ public final class RunOutput {
                 outputDirectory,
                 verdict,
                 evidence.getRun(),
-                HtmlReport.renderPublished(verdict, evidence, commands, signature));
+                HtmlReport.renderPublished(verdict, evidence, outputDirectory, commands, signature));
         Files.writeString(outputDirectory.resolve(PUBLIC_KEY_FILE), publicKey.encodePem());
 
         // verdict.json appears last and atomically, so a published verdict never lacks its signature.

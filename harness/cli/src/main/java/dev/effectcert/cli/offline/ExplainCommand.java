@@ -8,6 +8,7 @@ import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.text.CellHistories;
 import dev.effectcert.report.text.FindingHistory;
 import dev.effectcert.report.text.Formats;
+import dev.effectcert.report.text.LogExcerpt;
 import dev.effectcert.report.text.LostDispatches;
 import dev.effectcert.report.text.StepDescriber;
 import dev.effectcert.report.text.StepEvent;
@@ -64,7 +65,7 @@ public final class ExplainCommand implements Callable<Integer> {
         return printText(
                 evidence,
                 StepDescriber.describePlan(plan, step) + "\n\n"
-                        + formatEvents(StepDescriber.describeHistory(plan, history), Set.of()));
+                        + formatEvents(StepDescriber.describeHistory(plan, history)));
     }
 
     private String explainFinding(StoredRun run, Finding finding) throws IOException {
@@ -78,13 +79,19 @@ public final class ExplainCommand implements Callable<Integer> {
                                 run.getExperiment(finding.experiment())
                                         .experiment()
                                         .describeExperiment());
+        Set<RecordId> citedRecords = Set.copyOf(finding.records());
+        List<String> logLines = LogExcerpt.selectLines(outputDirectory, history);
         return history.formatSummary()
                 + experiment
                 + (history.events().isEmpty()
                         ? "Cited records: " + finding.records() + "\n"
                         : "\n" + history.plannedStep() + " The finding cites the records with a *.\n\n"
-                                + formatEvents(history.events(), Set.copyOf(finding.records())))
-                + LogExcerpt.formatLines(outputDirectory, history);
+                                + formatTable(
+                                        history.insertRequests(selectEvents(history.events(), citedRecords)),
+                                        citedRecords))
+                + (logLines.isEmpty()
+                        ? ""
+                        : "\nThe engine's output about this step:\n" + String.join("\n", logLines) + "\n");
     }
 
     private String explainExperiment(StoredRun run) {
@@ -100,15 +107,23 @@ public final class ExplainCommand implements Callable<Integer> {
                             .formatted(
                                     entry.cell().getCell(),
                                     Formats.formatConstant(entry.attempt().status())))
-                    .append(formatEvents(CellHistories.describeAttempt(entry.cell(), entry.attempt()), Set.of()));
+                    .append(formatEvents(CellHistories.describeAttempt(entry.cell(), entry.attempt())));
         }
         return text.toString();
     }
 
-    private String formatEvents(List<StepEvent> events, Set<RecordId> citedRecords) {
+    private String formatEvents(List<StepEvent> events) {
+        return formatTable(selectEvents(events, Set.of()), Set.of());
+    }
+
+    private List<StepEvent> selectEvents(List<StepEvent> events, Set<RecordId> citedRecords) {
+        return shouldListAll ? events : LostDispatches.collapseSeries(events, citedRecords);
+    }
+
+    private static String formatTable(List<StepEvent> events, Set<RecordId> citedRecords) {
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("TIME", "RECORD", "ACTOR", "EVENT"));
-        for (StepEvent event : shouldListAll ? events : LostDispatches.collapseSeries(events, citedRecords)) {
+        for (StepEvent event : events) {
             rows.add(List.of(
                     event.formatTime(),
                     event.getId() + (citedRecords.contains(event.getId()) ? " *" : ""),

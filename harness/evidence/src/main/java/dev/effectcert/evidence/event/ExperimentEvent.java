@@ -43,6 +43,21 @@ public sealed interface ExperimentEvent extends Event {
      */
     record ActionReleased(int injection, boolean timedOut) implements ExperimentEvent {}
 
+    /** The last requests to services and peers about the workflow under test. Reports show them, and the judge ignores them. */
+    record RequestsObserved(int workflow, List<ObservedRequest> requests) implements ExperimentEvent {}
+
     /** Every action is healed, and the workflows are complete or the experiment has stopped waiting for them. */
     record ExperimentEnded() implements ExperimentEvent {}
+
+    /** {@code count} consecutive requests of one host, with one shape and one kind of reply. */
+    record ObservedRequest(int host, String shape, Reply reply, int count, long firstTimeNs, long lastTimeNs) {
+        public enum Reply {
+            ROWS,
+            /** No rows, null or zero. */
+            EMPTY,
+            ERROR,
+            UNCLASSIFIED,
+            MISSING
+        }
+    }
 }

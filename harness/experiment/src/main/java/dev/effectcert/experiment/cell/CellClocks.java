@@ -56,9 +56,8 @@ record CellClocks(@Nullable ProcessClocks clocks, Recorder recorder) {
             Waits.sleepFor(POLL_INTERVAL);
         }
         return findProcess(processes, isPending)
-                .map(
-                        name -> name
-                                + " was not seen to read a clock through libc. Go programs do not, and a noatime mount hides it");
+                .map(name -> name
+                        + " was not seen to read the clock through libc, as happens with Go or on a noatime mount");
     }
 
     private static Optional<String> findProcess(List<? extends Supervisor> processes, Predicate<Supervisor> condition) {

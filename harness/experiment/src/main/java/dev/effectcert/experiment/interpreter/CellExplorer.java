@@ -2,6 +2,7 @@ package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.experiment.cell.Cell;
@@ -9,6 +10,7 @@ import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
 import dev.effectcert.experiment.trace.PointExtractor;
+import dev.effectcert.experiment.trace.RequestTranscript;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
@@ -111,9 +113,16 @@ public final class CellExplorer {
         }
         Interpreter interpreter = new Interpreter(cell, times, idleTraffic, experiment, isTraced);
         cell.setListener(interpreter);
-        cell.getInterception().setInterceptor(interpreter);
+        RequestTranscript transcript =
+                new RequestTranscript(interpreter.getWorkflow().id());
+        cell.getInterception().setInterceptor(message -> {
+            transcript.addMessage(message);
+            return interpreter.interceptMessage(message);
+        });
         Waits.runBlocking(interpreter::runInRealTime);
         if (hasFaults) {
+            cell.getRecorder()
+                    .recordEvent(new RequestsObserved(interpreter.getWorkflow().index(), transcript.listRequests()));
             cell.getRecorder().recordEvent(new ExperimentEnded());
         }
         return interpreter;

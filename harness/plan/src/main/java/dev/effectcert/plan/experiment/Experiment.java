@@ -56,10 +56,14 @@ public record Experiment(
                 .findFirst();
     }
 
+    /** Returns a noun phrase for the workflow and the precondition. */
+    public String describeSetup() {
+        return workflow.describeShape() + precondition.getSuffix();
+    }
+
     /** Returns one sentence. */
     public String describeExperiment() {
         String faults = injections.stream().map(Injection::describeInjection).collect(Collectors.joining("; then "));
-        return "In " + workflow.describeShape() + precondition.getSuffix() + ": "
-                + (faults.isEmpty() ? "no fault" : faults) + ".";
+        return "In " + describeSetup() + ": " + (faults.isEmpty() ? "no fault" : faults) + ".";
     }
 }

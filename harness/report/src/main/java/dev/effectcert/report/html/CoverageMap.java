@@ -1,6 +1,5 @@
 package dev.effectcert.report.html;
 
-import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.report.text.Formats;
@@ -54,17 +53,14 @@ public record CoverageMap(String title, List<String> actions, List<Row> rows, in
                 .filter(result -> !result.experiment().injections().isEmpty())
                 .filter(result -> result.isRequired() || result.getGrade() != Grade.NOT_LANDED)
                 .collect(Collectors.groupingBy(
-                        result -> describeWorkflow(result.experiment()), TreeMap::new, Collectors.toList()))
+                        result -> Formats.capitalizeText(result.experiment().describeSetup()),
+                        TreeMap::new,
+                        Collectors.toList()))
                 .entrySet()
                 .stream()
                 .map(group -> createMap(group.getKey(), group.getValue()))
                 .sorted(Comparator.comparing(CoverageMap::worstGrade).thenComparingInt(map -> -map.experimentCount()))
                 .toList();
-    }
-
-    private static String describeWorkflow(Experiment experiment) {
-        return Formats.capitalizeText(experiment.workflow().describeShape())
-                + experiment.precondition().getSuffix();
     }
 
     private static CoverageMap createMap(String title, List<ExperimentResult> results) {

@@ -16,11 +16,16 @@ import java.util.stream.IntStream;
  * @param events empty if the report shows no history for the finding
  * @param omittedEventCount the records beyond the limit that keeps the report small
  */
-public record FindingView(FindingHistory history, List<StepEvent> events, int omittedEventCount, StepDiagram diagram) {
+public record FindingView(
+        FindingHistory history,
+        List<StepEvent> events,
+        int omittedEventCount,
+        StepDiagram diagram,
+        List<String> logLines) {
     private static final int MAX_UNCITED_EVENTS = 120;
     private static final int MAX_LISTED_EFFECTS = 4;
 
-    static FindingView create(FindingHistory history) {
+    static FindingView create(FindingHistory history, List<String> logLines) {
         Set<RecordId> cited = Set.copyOf(history.finding().records());
         List<StepEvent> events = LostDispatches.collapseSeries(history.events(), cited);
         List<StepEvent> shown = IntStream.range(0, events.size())
@@ -28,7 +33,12 @@ public record FindingView(FindingHistory history, List<StepEvent> events, int om
                         || cited.contains(events.get(index).getId()))
                 .mapToObj(events::get)
                 .toList();
-        return new FindingView(history, shown, events.size() - shown.size(), new StepDiagram(shown, cited));
+        return new FindingView(
+                history,
+                history.insertRequests(shown),
+                events.size() - shown.size(),
+                new StepDiagram(shown, cited),
+                logLines);
     }
 
     public Finding getFinding() {

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.report.text.FindingHistory;
+import dev.effectcert.report.text.LogExcerpt;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
@@ -17,6 +18,7 @@ import dev.effectcert.verdict.experiment.JudgedCells;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -64,7 +66,7 @@ public record HtmlReport(
 
     /** Leaves out the diagrams and plots if they cannot be drawn, because the verdict is already published. */
     public static String renderPublished(
-            Verdict verdict, EvidenceSource evidence, RunCommands commands, Signature signature) {
+            Verdict verdict, EvidenceSource evidence, Path outputDirectory, RunCommands commands, Signature signature) {
         RunDescription run = evidence.getRun();
         try {
             RunCharts charts = new RunCharts(
@@ -74,9 +76,12 @@ public record HtmlReport(
                                     ? verdict.timings().quietWindowMs()
                                     : 0));
             JudgedCells cells = ExperimentJudge.judgeCells(evidence);
-            List<FindingHistory> histories =
-                    FindingHistory.loadHistories(evidence, cells.cells(), selectFindings(verdict));
-            return new HtmlReport(verdict, run, commands, createSections(verdict, histories), cells, charts, signature)
+            List<FindingView> views =
+                    FindingHistory.loadHistories(evidence, cells.cells(), selectFindings(verdict)).stream()
+                            .map(history ->
+                                    FindingView.create(history, LogExcerpt.selectLines(outputDirectory, history)))
+                            .toList();
+            return new HtmlReport(verdict, run, commands, createSections(verdict, views), cells, charts, signature)
                     .renderPage();
         } catch (RuntimeException e) {
             LOG.log(System.Logger.Level.WARNING, "Cannot draw the diagrams and plots of run " + run.runId(), e);
@@ -126,16 +131,16 @@ public record HtmlReport(
                 .toList();
     }
 
-    private static List<Section> createSections(Verdict verdict, List<FindingHistory> histories) {
-        Map<Finding, FindingHistory> historiesByFinding =
-                histories.stream().collect(Collectors.toMap(FindingHistory::finding, Function.identity()));
+    private static List<Section> createSections(Verdict verdict, List<FindingView> views) {
+        Map<Finding, FindingView> viewsByFinding =
+                views.stream().collect(Collectors.toMap(FindingView::getFinding, Function.identity()));
         return listResultsWithFindings(verdict).stream()
                 .map(result -> new Section(
                         result,
                         result.findings().stream()
-                                .map(finding -> historiesByFinding.getOrDefault(
-                                        finding, FindingHistory.createWithoutStep(finding)))
-                                .map(FindingView::create)
+                                .map(finding -> viewsByFinding.getOrDefault(
+                                        finding,
+                                        FindingView.create(FindingHistory.createWithoutStep(finding), List.of())))
                                 .toList()))
                 .toList();
     }

@@ -7,6 +7,8 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.ExperimentEvent.ObservedRequest;
+import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
@@ -19,6 +21,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.history.StepHistory;
 import dev.effectcert.verdict.text.Messages;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SortedMap;
@@ -68,6 +71,36 @@ public final class CellHistories {
                         .filter(isOwn.or(record -> isContext(record.event()))));
     }
 
+    /** Describes the requests about {@code workflow}, with times since {@code startNs}. */
+    static List<StepEvent> describeRequests(CellEvidence cell, int workflow, long startNs) {
+        return cell.getRecords().stream()
+                .flatMap(
+                        record -> record.event() instanceof RequestsObserved observed && observed.workflow() == workflow
+                                ? observed.requests().stream().map(request -> describeRequest(record, request, startNs))
+                                : Stream.empty())
+                .toList();
+    }
+
+    private static StepEvent describeRequest(EvidenceRecord record, ObservedRequest request, long startNs) {
+        String repetition = request.count() == 1
+                ? ""
+                : " %s times until %s".formatted(request.count(), Formats.formatNanos(request.lastTimeNs() - startNs));
+        String reply = switch (request.reply()) {
+            case ROWS -> ", which returned a result or changed rows";
+            case EMPTY -> ", which returned nothing or changed no row";
+            case ERROR -> ", which failed";
+            case MISSING -> ", which got no reply";
+            case UNCLASSIFIED -> "";
+        };
+        return new StepEvent(
+                new StepHistory.Entry(record, request.firstTimeNs(), 0),
+                request.firstTimeNs() - startNs,
+                List.of(request.host()),
+                StepEvent.Kind.REQUEST,
+                "request",
+                "sent " + Formats.quoteText(request.shape()) + repetition + reply);
+    }
+
     /** Describes the records of {@code attempt}, with those of every gated step. */
     public static List<StepEvent> describeAttempt(CellEvidence cell, ExperimentAttempt attempt) {
         Plan plan = cell.getPlan();
@@ -92,7 +125,9 @@ public final class CellHistories {
                                         description));
                     }
                 });
-        return List.copyOf(events.values());
+        return events.values().stream()
+                .sorted(Comparator.comparingLong(StepEvent::offsetNs))
+                .toList();
     }
 
     private static StepHistory createHistory(int step, Stream<EvidenceRecord> records) {
@@ -105,7 +140,7 @@ public final class CellHistories {
     /** Every long poll is a delay, so a delay is shown only if it is cited. */
     private static boolean isContext(Event event) {
         return switch (event) {
-            case ServiceDelayed _, StatusDelayed _, RequestsProfiled _ -> false;
+            case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _ -> false;
             case FaultEvent _, HostEvent _, ExperimentEvent _, AgentStalled _ -> true;
             default -> false;
         };

@@ -120,8 +120,8 @@ final class FaultDescriber {
                 new EventText(
                         held.sender(),
                         Kind.FAULT,
-                        "released",
-                        "the harness had held %s %s for %s"
+                        "delayed",
+                        "the harness held %s %s for %s"
                                 .formatted(
                                         held.fromHost() ? "the request" : "the reply to",
                                         quoteText(held.shape()),

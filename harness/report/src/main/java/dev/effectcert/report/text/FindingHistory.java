@@ -4,11 +4,15 @@ import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
+import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.history.StepHistories;
 import dev.effectcert.verdict.history.StepHistory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,16 +23,20 @@ import org.jspecify.annotations.Nullable;
  * A finding with the described records of its step, in the main deployment or in a cell.
  *
  * @param plannedStep one sentence on the step; empty, like {@code events}, unless the finding is about an engine's step
+ * @param workflowId empty outside a cell, like {@code requests}
+ * @param requests what the hosts asked their services and peers about the workflow
  * @param story the events in one sentence, or empty
  */
 public record FindingHistory(
         Finding finding,
         String plannedStep,
+        String workflowId,
         List<StepEvent> events,
+        List<StepEvent> requests,
         String story,
         @Nullable LikelyCause cause) {
     public static FindingHistory createWithoutStep(Finding finding) {
-        return new FindingHistory(finding, "", List.of(), "", null);
+        return new FindingHistory(finding, "", "", List.of(), List.of(), "", null);
     }
 
     public static FindingHistory loadHistory(EvidenceSource run, List<CellEvidence> cells, Finding finding) {
@@ -55,11 +63,7 @@ public record FindingHistory(
                     .orElse(null);
             StepHistory mainHistory = step == null || finding.cell() != null ? null : mainHistories.get(step);
             if (step != null && cell != null) {
-                histories.add(describeHistory(
-                        finding,
-                        cell.getPlan(),
-                        CellHistories.describeStep(cell, step),
-                        CellHistories.selectHistory(cell, step, finding.records())));
+                histories.add(describeCellHistory(finding, cell, step));
             } else if (mainHistory != null) {
                 histories.add(describeHistory(
                         finding, plan, StepDescriber.describePlan(plan, mainHistory.step()), mainHistory));
@@ -75,10 +79,52 @@ public record FindingHistory(
         return new FindingHistory(
                 finding,
                 plannedStep,
+                "",
                 events,
+                List.of(),
                 StepNarrator.narrateHistory(plan, events),
                 LikelyCause.inferCause(finding.reason(), plan, history.step(), events)
                         .orElse(null));
+    }
+
+    private static FindingHistory describeCellHistory(Finding finding, CellEvidence cell, int step) {
+        FindingHistory history = describeHistory(
+                finding,
+                cell.getPlan(),
+                CellHistories.describeStep(cell, step),
+                CellHistories.selectHistory(cell, step, finding.records()));
+        int workflow = cell.getPlan().getWorkflowOfStep(step).index();
+        List<StepEvent> requests = history.events.isEmpty()
+                ? List.of()
+                : CellHistories.describeRequests(
+                        cell, workflow, history.events.getFirst().entry().timeNs());
+        return new FindingHistory(
+                finding,
+                history.plannedStep,
+                cell.getWorkflowId(workflow),
+                history.events,
+                requests,
+                history.story,
+                history.cause);
+    }
+
+    /** Returns {@code shownEvents}, which are some of the {@link #events}, with the requests up to the last of them in between. */
+    public List<StepEvent> insertRequests(List<StepEvent> shownEvents) {
+        return Stream.concat(
+                        requests.stream()
+                                .filter(request -> request.offsetNs()
+                                        <= shownEvents.getLast().offsetNs()),
+                        shownEvents.stream())
+                .sorted(Comparator.comparingLong(StepEvent::offsetNs))
+                .toList();
+    }
+
+    /** Returns whether the history has faults or submissions from after its own experiment, which a replay would lack. */
+    public boolean outlastsExperiment() {
+        return events.stream()
+                .map(StepEvent::getEvent)
+                .dropWhile(event -> !(event instanceof ExperimentEnded))
+                .anyMatch(event -> event instanceof PointReached || event instanceof WorkflowSubmitted);
     }
 
     /** Lists the logs of the hosts that ran the step, relative to the output directory. */

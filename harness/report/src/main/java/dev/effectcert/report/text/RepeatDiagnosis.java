@@ -1,38 +1,52 @@
 package dev.effectcert.report.text;
 
-import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
-import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.verdict.Reason;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
-/** Infers a {@link LikelyCause} from what happened to a step between two of its executions. */
+/** Infers the {@link LikelyCause} of a repeat. The rules run from the most specific evidence to the least. */
 final class RepeatDiagnosis {
-    private final Plan plan;
-    private final List<StepEvent> events;
+    private final RepeatHistory history;
+    private final boolean excusesLosses;
+    private final PlannedWorkflow workflow;
+    private final int stepIndex;
     private final StepExecution previous;
     private final StepExecution repeat;
+    private final int owner;
+    private final List<Injection> injections;
+    private final boolean isAfterCompletion;
 
-    private RepeatDiagnosis(Plan plan, List<StepEvent> events, StepExecution previous, StepExecution repeat) {
-        this.plan = plan;
-        this.events = events;
-        this.previous = previous;
-        this.repeat = repeat;
+    private RepeatDiagnosis(RepeatHistory history, int step, boolean excusesLosses) {
+        this.history = history;
+        this.excusesLosses = excusesLosses;
+        workflow = history.plan().getWorkflowOfStep(step);
+        stepIndex = step - workflow.firstStep();
+        previous = history.previous();
+        repeat = history.repeat();
+        owner = previous.executor().host();
+        injections = history.listReachedInjections();
+        isAfterCompletion = history.findLastIndex(WorkflowCompleted.class) >= 0;
     }
 
-    /** Returns nothing unless {@code reason} is a forbidden repeat, of which {@code events} is the history. */
-    static Optional<LikelyCause> findCause(Reason reason, Plan plan, boolean isBranched, List<StepEvent> events) {
+    /** Returns nothing unless {@code reason} is a forbidden repeat of {@code step}, of which {@code events} is the history. */
+    static Optional<LikelyCause> findCause(Reason reason, Plan plan, int step, List<StepEvent> events) {
         List<StepExecution> executions = StepExecution.listExecutions(
                 events.stream().map(StepEvent::getEvent).toList());
         if (executions.size() < 2 || (reason != Reason.REPEATED_EFFECT && reason != Reason.UNJUSTIFIED_REPEAT)) {
@@ -40,110 +54,184 @@ final class RepeatDiagnosis {
         }
         // Losses excuse the earlier repeats first.
         int index = reason == Reason.REPEATED_EFFECT ? 1 : executions.size() - 1;
-        LikelyCause cause = new RepeatDiagnosis(plan, events, executions.get(index - 1), executions.get(index))
-                .inferCause(reason == Reason.UNJUSTIFIED_REPEAT);
-        return Optional.of(
-                isBranched && cause == LikelyCause.NON_ATOMIC_CLAIM ? LikelyCause.BRANCH_SCHEDULED_TWICE : cause);
+        RepeatHistory history = new RepeatHistory(plan, events, executions.get(index - 1), executions.get(index));
+        return Optional.of(new RepeatDiagnosis(history, step, reason == Reason.UNJUSTIFIED_REPEAT).inferCause());
     }
 
-    private LikelyCause inferCause(boolean excusesLosses) {
-        int owner = previous.executor().host();
-        int repeater = repeat.executor().host();
-        boolean isAfterCompletion = precedesRepeat(event -> event.getEvent() instanceof WorkflowCompleted);
-        boolean hasOwnerCrashed = hasFault(owner, Fault.Kind.CRASH);
+    private LikelyCause inferCause() {
         if (previous.attempt().executionId().equals(repeat.attempt().executionId())) {
             return LikelyCause.NEW_DELIVERY_ID;
         }
-        int submissionIndex = findLastIndex(event -> event.getEvent() instanceof WorkflowSubmitted);
-        boolean isResubmitted = submissionIndex > previous.startIndex();
-        int restartIndex = findLastIndex(event -> event.hosts().contains(repeater)
-                && (event.getEvent() instanceof HostExited
-                        || startsFault(event, Fault.Kind.CRASH)
-                        || startsFault(event, Fault.Kind.STOP)));
-        if (repeat.executor().incarnation() > 1
-                && restartIndex > (isResubmitted ? submissionIndex : -1)
-                && (isAfterCompletion || (owner != repeater && !hasOwnerCrashed && !isTakeover()))) {
-            return LikelyCause.STARTUP_RECOVERY;
+        return explainLateRepeat()
+                .or(() -> injections.stream()
+                        .flatMap(injection -> explainByAction(injection.action()).stream())
+                        .findFirst())
+                .or(this::explainByWait)
+                .or(this::explainByRival)
+                .or(this::explainByCrashOrStop)
+                .or(this::explainByHold)
+                .or(this::explainByFailedRequest)
+                .orElseGet(this::inferCauseWithoutFault);
+    }
+
+    /** Each of these actions tests one mechanism. */
+    private Optional<LikelyCause> explainByAction(ActionKind action) {
+        return Optional.ofNullable(
+                switch (action) {
+                    case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND -> LikelyCause.CLOCK_COMPARISON;
+                    case RACE_POLLS, STAGGER_POLLS ->
+                        injections.size() > 1 ? LikelyCause.NON_ATOMIC_TAKEOVER : LikelyCause.NON_ATOMIC_CLAIM;
+                    case OCCUPY_WORKERS -> LikelyCause.LEASE_EXPIRED_IN_QUEUE;
+                    case FAIL_BODY -> LikelyCause.FAILURE_RETRIED_TWICE;
+                    default -> null;
+                });
+    }
+
+    private Optional<LikelyCause> explainByWait() {
+        return history.findExperiment()
+                .map(experiment -> experiment.workflow().waitKind())
+                .map(kind -> switch (kind) {
+                    case SIGNAL -> LikelyCause.SIGNAL_RESUMES_TWICE;
+                    case SHORT_TIMER, LONG_TIMER -> LikelyCause.TIMER_FIRED_TWICE;
+                    case TICK -> LikelyCause.TICK_FIRED_TWICE;
+                });
+    }
+
+    /** After completion, a cell has often gone on to another experiment, of which only some faults can matter. */
+    private Optional<LikelyCause> explainLateRepeat() {
+        int completionIndex = history.findLastIndex(WorkflowCompleted.class);
+        if (completionIndex < 0) {
+            return Optional.empty();
         }
-        if (isResubmitted) {
-            return LikelyCause.START_NOT_IDEMPOTENT;
+        if (injections.stream().anyMatch(injection -> injection.action().isClockJump())) {
+            return Optional.of(LikelyCause.PERIODIC_TASK);
         }
-        if (hasServiceCrashed() && (isAfterCompletion || !hasOwnerCrashed)) {
-            return LikelyCause.STORE_LOST_DATA;
+        int restartIndex = history.findLastIndex(event -> event.getEvent() instanceof HostExited
+                && event.hosts().contains(repeat.executor().host()));
+        if (history.findLastIndex(WorkflowSubmitted.class) > Math.max(completionIndex, restartIndex)) {
+            return Optional.of(LikelyCause.START_NOT_IDEMPOTENT);
         }
-        if (hasOwnerCrashed && !excusesLosses) {
-            return LikelyCause.RERUN_AFTER_CRASH;
+        if (restartIndex > completionIndex) {
+            return Optional.of(LikelyCause.RESTART_RERUNS_COMPLETED_STEP);
         }
-        if (hasFault(owner, Fault.Kind.STOP)) {
-            return LikelyCause.UNSAFE_DRAIN;
+        if (history.findLastIndex(event -> event.hosts().contains(StepEvent.SERVICES)) > completionIndex) {
+            return Optional.of(LikelyCause.STORE_REOPENED_WORKFLOW);
         }
-        if (wasCutOff(repeater) || (wasCutOff(owner) && !isAfterCompletion)) {
-            return LikelyCause.MISSING_FENCE;
+        return history.findLastIndex(ExperimentStarted.class) > completionIndex
+                ? Optional.of(LikelyCause.SETTLED_STEP_RERUN)
+                : Optional.empty();
+    }
+
+    /** These causes need no fault on the owner. */
+    private Optional<LikelyCause> explainByRival() {
+        if (history.findLastIndex(WorkflowSubmitted.class) > previous.startIndex()) {
+            return Optional.of(LikelyCause.START_NOT_IDEMPOTENT);
         }
-        if (precedesRepeat(
-                event -> event.getEvent() instanceof AckAnomaly || event.getEvent() instanceof AttemptRefused)) {
-            return LikelyCause.RETRY_RERUNS_BODY;
+        int faultIndex = history.findLastIndex(FaultStarted.class);
+        if (history.followsTakeover()
+                && faultIndex >= 0
+                && faultIndex < previous.startIndex()
+                && !history.mayOutlastLease(previous.startIndex(), repeat.startIndex())) {
+            return Optional.of(LikelyCause.NON_ATOMIC_TAKEOVER);
         }
-        return isAfterCompletion ? LikelyCause.SETTLED_STEP_RERUN : inferCauseWithoutFault();
+        // In the main deployment, the restart of any host but the repeater is probably unrelated.
+        boolean isBystanderRestart = history.isBetweenStarts(event -> event.getEvent() instanceof HostExited
+                        && (!injections.isEmpty()
+                                || event.hosts().contains(repeat.executor().host())))
+                && !history.hasFault(owner, Fault.Kind.CRASH)
+                && !history.hasFault(owner, Fault.Kind.STOP)
+                && history.findLastIndex(history::startsHold) < 0;
+        return isBystanderRestart ? Optional.of(LikelyCause.STARTUP_RECOVERY) : Optional.empty();
+    }
+
+    private Optional<LikelyCause> explainByCrashOrStop() {
+        if (history.hasFault(owner, Fault.Kind.STOP)) {
+            return Optional.of(LikelyCause.UNSAFE_DRAIN);
+        }
+        boolean hasStoreCrashed = history.hasFault(StepEvent.SERVICES, Fault.Kind.CRASH);
+        if (!history.hasFault(owner, Fault.Kind.CRASH)) {
+            return hasStoreCrashed ? Optional.of(LikelyCause.STORE_LOST_DATA) : Optional.empty();
+        }
+        if (!injections.isEmpty() && isAtLaterStep(injections.getFirst().point())) {
+            return Optional.of(LikelyCause.RECOVERY_REPLAYS_FINISHED_STEP);
+        }
+        if (history.findLastIndex(AttemptRefused.class) > history.findLastIndex(FaultStarted.class)) {
+            return Optional.of(LikelyCause.RETRY_RERUNS_BODY);
+        }
+        if (history.isBetweenStarts(
+                event -> event.kind() == StepEvent.Kind.RETRY && !event.hosts().contains(owner))) {
+            return Optional.of(LikelyCause.RECOVERY_NOT_CRASH_SAFE);
+        }
+        if (hasStoreCrashed) {
+            return Optional.of(LikelyCause.STORE_LOST_DATA);
+        }
+        return excusesLosses ? Optional.empty() : Optional.of(LikelyCause.RERUN_AFTER_CRASH);
+    }
+
+    private boolean isAtLaterStep(Point point) {
+        return (point.kind() == Point.Kind.GATE || point.kind() == Point.Kind.EFFECT)
+                && (workflow.branched() ? point.step() != stepIndex : point.step() > stepIndex);
+    }
+
+    private Optional<LikelyCause> explainByHold() {
+        int holdIndex = history.findLastIndex(history::startsHold);
+        if (holdIndex < 0) {
+            return Optional.empty();
+        }
+        List<Integer> heldHosts = history.events().get(holdIndex).hosts();
+        boolean heldRunningStep = heldHosts.contains(owner) && holdIndex > previous.startIndex();
+        if (injections.stream().anyMatch(injection -> injection.point().kind().isMessage())) {
+            return Optional.of(
+                    heldRunningStep && holdIndex < previous.effectIndex() && !excusesLosses
+                            ? LikelyCause.FENCE_CHECKED_TOO_EARLY
+                            : LikelyCause.STALE_READ);
+        }
+        if (heldRunningStep && !isAfterCompletion) {
+            return Optional.of(LikelyCause.MISSING_FENCE);
+        }
+        boolean hasHeldHostStarted =
+                heldHosts.contains(repeat.executor().host()) || (heldHosts.contains(owner) && !heldRunningStep);
+        return hasHeldHostStarted ? Optional.of(LikelyCause.DISPLACED_OWNER_CONTINUES) : Optional.empty();
+    }
+
+    private Optional<LikelyCause> explainByFailedRequest() {
+        boolean hasFailedDelivery = history.isBetweenStarts(
+                event -> (event.getEvent() instanceof AckAnomaly ack && ack.outcome() != AckOutcome.LATE)
+                        || event.getEvent() instanceof AttemptRefused);
+        if (hasFailedDelivery) {
+            return Optional.of(LikelyCause.RETRY_RERUNS_BODY);
+        }
+        if (history.findExperiment()
+                .filter(experiment -> experiment.precondition() == Precondition.SECOND_WORKFLOW)
+                .isPresent()) {
+            return Optional.of(LikelyCause.SHARED_RENEWAL_ENDED);
+        }
+        int failureIndex = history.findLastIndex(event -> event.getEvent() instanceof ConnectionsReset
+                || event.getEvent() instanceof ConnectionClosed
+                || history.startsFault(event, Fault.Kind.LOST_REPLY, Fault.Kind.RESET));
+        return failureIndex < 0 ? Optional.empty() : Optional.of(LikelyCause.STORE_ERROR_MISHANDLED);
     }
 
     private LikelyCause inferCauseWithoutFault() {
-        long gapNs = events.get(repeat.startIndex()).offsetNs()
-                - events.get(previous.startIndex()).offsetNs();
-        // No lease is as short as the stall threshold.
-        if (gapNs < plan.getStallThreshold().toNanos()) {
-            return isTakeover() ? LikelyCause.NON_ATOMIC_TAKEOVER : LikelyCause.NON_ATOMIC_CLAIM;
+        boolean wasSlow = history.mayOutlastLease(previous.startIndex(), previous.effectIndex());
+        if (isAfterCompletion) {
+            return LikelyCause.SETTLED_STEP_RERUN;
         }
-        return previous.effectIndex() < repeat.startIndex()
-                ? LikelyCause.SETTLED_STEP_RERUN
+        if (!history.mayOutlastLease(previous.startIndex(), repeat.startIndex())) {
+            return inferClaimDefect();
+        }
+        if (previous.effectIndex() < repeat.startIndex()) {
+            return wasSlow ? LikelyCause.SLOW_STEP_NOT_RECORDED : LikelyCause.COMPLETION_NOT_RECORDED;
+        }
+        return history.plan().getManifest().hasConnectionOwnership()
+                ? LikelyCause.LOCK_RELEASED_EARLY
                 : LikelyCause.LEASE_NOT_RENEWED;
     }
 
-    /** Returns whether the earlier of the two executions had itself replaced another. */
-    private boolean isTakeover() {
-        return previous.number() > 1
-                || events.subList(0, previous.startIndex()).stream()
-                        .anyMatch(event -> event.getEvent() instanceof GateEntered);
-    }
-
-    private boolean hasServiceCrashed() {
-        return isBetweenStarts(event -> event.hosts().contains(StepEvent.SERVICES));
-    }
-
-    /** A hold is recorded when it ends, which may be after the repeat has started. */
-    private boolean wasCutOff(int host) {
-        return events.subList(0, Math.max(previous.effectIndex(), repeat.effectIndex())).stream()
-                .filter(event -> event.hosts().contains(host))
-                .anyMatch(event -> event.getEvent() instanceof MessageHeld held
-                        ? held.durationNs() > plan.getStallThreshold().toNanos()
-                        : event.getEvent() instanceof ConnectionsReset
-                                || startsFault(event, Fault.Kind.PAUSE)
-                                || startsFault(event, Fault.Kind.PARTITION));
-    }
-
-    private boolean hasFault(int host, Fault.Kind kind) {
-        return isBetweenStarts(event -> event.hosts().contains(host) && startsFault(event, kind));
-    }
-
-    private boolean startsFault(StepEvent event, Fault.Kind kind) {
-        return event.getEvent() instanceof FaultStarted started
-                && plan.getFaults().get(started.fault()).kind() == kind;
-    }
-
-    private boolean isBetweenStarts(Predicate<StepEvent> condition) {
-        return events.subList(previous.startIndex(), repeat.startIndex()).stream()
-                .anyMatch(condition);
-    }
-
-    private boolean precedesRepeat(Predicate<StepEvent> condition) {
-        return findLastIndex(condition) >= 0;
-    }
-
-    /** Searches the events before the repeat started, and returns -1 if none matches. */
-    private int findLastIndex(Predicate<StepEvent> condition) {
-        return IntStream.range(0, repeat.startIndex())
-                .filter(index -> condition.test(events.get(index)))
-                .max()
-                .orElse(-1);
+    private LikelyCause inferClaimDefect() {
+        if (workflow.branched()) {
+            return LikelyCause.BRANCH_SCHEDULED_TWICE;
+        }
+        return repeat.executor().host() != owner ? LikelyCause.NON_ATOMIC_CLAIM : LikelyCause.CLAIM_SHARED_WITHIN_HOST;
     }
 }

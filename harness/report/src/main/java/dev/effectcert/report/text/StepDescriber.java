@@ -22,6 +22,10 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
@@ -34,6 +38,7 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.report.text.StepEvent.Kind;
 import dev.effectcert.verdict.history.StepHistory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +50,8 @@ import java.util.stream.Collectors;
 
 /** Describes the records of one step in order. It numbers the step's executions, and judges nothing. */
 public final class StepDescriber {
+    private static final long ACK_OFFSET_NS = 1_000_000;
+
     private final FaultDescriber faults;
     private final ExperimentDescriber experiments = new ExperimentDescriber();
     private final Map<List<String>, Integer> effectNumbers = new HashMap<>();
@@ -59,7 +66,13 @@ public final class StepDescriber {
                 .forEach(execution -> effectNumbers.put(StepExecution.getKey(execution.attempt()), execution.number()));
     }
 
-    public static List<StepEvent> describeHistory(Plan plan, StepHistory history) {
+    public static List<StepEvent> describeHistory(Plan plan, StepHistory recordedHistory) {
+        StepHistory history = new StepHistory(
+                recordedHistory.step(),
+                recordedHistory.entries().stream()
+                        .map(StepDescriber::moveToStart)
+                        .sorted(Comparator.comparingLong(StepHistory.Entry::timeNs))
+                        .toList());
         StepDescriber describer = new StepDescriber(plan, history);
         List<StepEvent> events = new ArrayList<>();
         for (StepHistory.Entry entry : history.entries()) {
@@ -68,6 +81,22 @@ public final class StepDescriber {
             events.add(new StepEvent(entry, offsetNs, text.hosts(), text.kind(), text.label(), text.description()));
         }
         return events;
+    }
+
+    /** A period is recorded when it ends, which is after its consequences. */
+    private static StepHistory.Entry moveToStart(StepHistory.Entry entry) {
+        long durationNs = switch (entry.record().event()) {
+            case MessageHeld held -> held.durationNs();
+            case HostStalled stall -> stall.durationNs();
+            case AgentStalled stall -> stall.durationNs();
+            case ServiceDelayed delay -> delay.durationNs();
+            case StatusDelayed delay -> delay.durationNs();
+            // It must still follow its attempt.
+            case AckAnomaly ack
+            when ack.outcome() != AckOutcome.CONNECTION_CLOSED -> Math.max(0, ack.delayNs() - ACK_OFFSET_NS);
+            default -> 0;
+        };
+        return new StepHistory.Entry(entry.record(), entry.timeNs() - durationNs, entry.uncertaintyNs());
     }
 
     /** Returns one sentence on what the plan does with {@code step}. */

@@ -33,6 +33,8 @@ public record StepEvent(
     public enum Kind {
         /** Listed, but left out of diagrams. */
         DETAIL,
+        /** A request to a service or a peer, which is only listed too. */
+        REQUEST,
         NEUTRAL,
         CLAIM,
         EFFECT,

@@ -14,8 +14,10 @@ import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
@@ -42,6 +44,7 @@ public final class StepNarrator {
     private final List<StepEvent> events;
     private final Map<String, Long> startNsByExecution = new HashMap<>();
     private final Set<String> deliveredExecutions = new HashSet<>();
+    private final Set<Sender> senders = new HashSet<>();
     private long lastStartNs;
     private int submissionCount;
 
@@ -111,10 +114,12 @@ public final class StepNarrator {
             case ClaimReported result when result.won() -> "won the claim";
             case GateEntered entry -> describeStart(event, entry.executionId());
             case Attempt attempt when event.kind() != StepEvent.Kind.RETRY -> describeEffect(event, attempt);
+            case Attempt attempt -> senders.add(attempt.sender()) ? "resent the stored effect" : "";
+            case HostStarting _ -> "restarted";
             case GateOpened opening -> describeGateHold(event, opening);
             case AttemptRefused refused ->
                 "had its attempt refused with " + StepDescriber.describeRefusal(refused.refusal());
-            case AckAnomaly ack -> ack.outcome() == AckOutcome.LATE ? "" : "got no ack";
+            case AckAnomaly ack -> ack.outcome() == AckOutcome.LATE || hasExited(ack.sender()) ? "" : "got no ack";
             case FaultStarted started -> describeFault(event, plan.getFaults().get(started.fault()));
             case HostExited exit when !exit.requested() -> "exited by itself";
             case ServiceExited exit -> "service " + exit.service() + " exited by itself";
@@ -148,11 +153,18 @@ public final class StepNarrator {
         return isLong(heldNs) ? "continued after " + Formats.formatApproximate(heldNs) + " in the step's body" : "";
     }
 
+    private boolean hasExited(Sender sender) {
+        return events.stream()
+                .anyMatch(event -> event.getEvent() instanceof HostExited exit
+                        && exit.sender().equals(sender));
+    }
+
     private boolean isLong(long durationNs) {
         return durationNs >= plan.getStallThreshold().toNanos();
     }
 
     private String describeEffect(StepEvent event, Attempt attempt) {
+        senders.add(attempt.sender());
         if (!deliveredExecutions.add(attempt.executionId())) {
             return "sent the same execution's effect under a new deliveryId";
         }

@@ -85,7 +85,7 @@ class FindingViewTest {
         FindingView view = createView(Reason.REPEATED_EFFECT);
 
         assertThat(view.diagram().listRowLabels()).containsExactly("harness", "host 1", "host 2", "services");
-        assertThat(view.history().cause()).isEqualTo(LikelyCause.STORE_LOST_DATA);
+        assertThat(view.history().cause()).isEqualTo(LikelyCause.STORE_REOPENED_WORKFLOW);
     }
 
     @Test
@@ -138,7 +138,9 @@ class FindingViewTest {
         Plan runPlan = Plan.create(
                 1, Profiles.load(Profiles.QUICK), Manifests.load(Path.of("../../engines/reference/engine.yaml")));
         Plan plan = runPlan.createCellPlan(new HostGroup(0, 0, 3), runPlan.getWorkflows(), faults, new TreeSet<>());
-        return FindingView.create(FindingHistory.describeHistory(
-                new Finding(reason, 0, "", List.of()), plan, "", new StepHistory(0, entries)));
+        return FindingView.create(
+                FindingHistory.describeHistory(
+                        new Finding(reason, 0, "", List.of()), plan, "", new StepHistory(0, entries)),
+                List.of());
     }
 }

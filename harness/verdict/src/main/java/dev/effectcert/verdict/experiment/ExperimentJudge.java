@@ -40,9 +40,9 @@ public final class ExperimentJudge {
         List<JudgedCells.RowFinding> findings = judged.stream()
                 .flatMap(cell -> cell.getFindings().stream())
                 .sorted(Comparator.comparingInt(JudgedCell.RankedFinding::complexity)
-                        .thenComparingInt(ranked -> ranked.experiment()
-                                .map(ExperimentShrinker::measureSetup)
-                                .orElse(0)))
+                        .thenComparing(
+                                ranked -> ranked.experiment().orElse(null),
+                                Comparator.nullsFirst(ExperimentShrinker.SIMPLICITY_ORDER)))
                 .map(ranked -> new JudgedCells.RowFinding(ranked.requirement(), ranked.finding()))
                 .collect(Collectors.toCollection(ArrayList::new));
 

@@ -1,7 +1,6 @@
 package dev.effectcert.verdict.experiment;
 
 import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.verdict.Finding;
 import java.util.Comparator;
 import java.util.Optional;
@@ -9,15 +8,31 @@ import java.util.stream.Stream;
 
 /** Finds the smallest experiment that shows a finding. It needs no trial, because a run tries each fault by itself. */
 public final class ExperimentShrinker {
+    /** Among experiments with equally many faults, the first has the least that could distract from the defect. */
+    static final Comparator<Experiment> SIMPLICITY_ORDER = Comparator.<Experiment, Boolean>comparing(
+                    experiment -> experiment.findClockAction().isPresent()
+                            || experiment.workflow().waitKind() != null)
+            .thenComparingInt(experiment -> experiment.workflow().stepCount())
+            .thenComparing(Experiment::precondition)
+            .thenComparingInt(ExperimentShrinker::measureFaults);
+
     private static final Comparator<Experiment> SIZE_ORDER = Comparator.<Experiment>comparingInt(
                     experiment -> experiment.injections().size())
-            .thenComparingInt(ExperimentShrinker::measureSetup);
+            .thenComparing(SIMPLICITY_ORDER);
 
     private ExperimentShrinker() {}
 
-    /** Orders experiments by their workflow's length, and then by whether they have a precondition. */
-    static int measureSetup(Experiment experiment) {
-        return 2 * experiment.workflow().stepCount() + (experiment.precondition() == Precondition.NONE ? 0 : 1);
+    /** Any action keeps a step running, and a race or a fault at a message also does what a simpler fault would. */
+    private static int measureFaults(Experiment experiment) {
+        return experiment.injections().stream()
+                .mapToInt(injection -> (injection.point().kind().isMessage() ? 4 : 0)
+                        + switch (injection.action()) {
+                            case HOLD_STEP -> 0;
+                            case CRASH_HOST, PAUSE_HOST, DELAY_MESSAGE -> 1;
+                            case RACE_POLLS, STAGGER_POLLS, OCCUPY_WORKERS, CRASH_SERVICES, FAIL_BODY -> 3;
+                            default -> 2;
+                        })
+                .sum();
     }
 
     public static boolean isMinimal(Experiment experiment) {
