@@ -124,7 +124,7 @@ drew no random number.
 
 ## Wrongly excused repeats
 
-Seeds 700,001 to 800,000 gave no wrong failure, before or after that change to the simulator. Both times the same nine histories had a wrongly excused repeat. Only 723423 is fixed.
+Seeds 700,001 to 800,000 gave no wrong failure, before or after that change to the simulator. Both times the same nine histories had a wrongly excused repeat. 723423 was fixed at once, and [the others later](displaced-owners.md).
 
 | Seed | Cause |
 |---|---|

@@ -19,7 +19,8 @@ public enum Reason {
     UNJUSTIFIED_REPEAT(
             UNMET,
             "A step ran again although it was settled, or although no execution of it had been lost.",
-            "Make claims and recovery atomic, renew the lease until the step is recorded, and never claim a complete step."),
+            "Make claims and recovery atomic, renew the lease until the step is recorded,"
+                    + " and never claim a complete step or restart a running one."),
     UNSTABLE_LOGICAL_ID(
             UNMET, "A step had more than one logicalId.", "Derive logicalId from the workflow and the step alone."),
     SHARED_LOGICAL_ID(

@@ -193,29 +193,9 @@ public final class LossMatcher {
         return LossRule.ALL.stream()
                 .flatMap(rule -> rule.streamLosses(handover))
                 .filter(loss -> loss.timeNs() <= limitNs && losses.stream().noneMatch(loss::isUsedUpBy))
-                .filter(loss -> showsInTime(handover, loss))
+                // A late start leaves doubt, unless the same disturbance is to end a second execution of that process.
+                .filter(loss -> (!handover.needsProof() && losses.stream().noneMatch(loss::overlapsLoss))
+                        || handover.showsInTime(loss))
                 .toList();
-    }
-
-    /** A displaced owner goes on once it can. One that shows later may have claimed the step after the loss. */
-    private boolean showsInTime(Handover handover, Loss loss) {
-        Ownership owner = handover.owner();
-        if (owner.attemptTimesNs().isEmpty()
-                || (!handover.needsProof() && losses.stream().noneMatch(loss::overlapsLoss))) {
-            return true;
-        }
-        long releaseNs = Math.max(loss.timeNs(), loss.cause().getEndNs());
-        // An experiment stopped this owner short of the body. It may have requests left, and may need to reconnect
-        // first.
-        boolean wasIntercepted = owner.heldMessages().stream()
-                .anyMatch(hold -> handover.claimNs() < hold.getStartNs() && hold.getStartNs() < loss.timeNs());
-        TimeRange cutOff = new TimeRange(handover.claimNs(), releaseNs + timeouts.stallNs());
-        boolean mayBeReconnecting = owner.streamDisturbances(
-                        Kind.SERVICE_OUTAGE, Kind.BROKEN_LINK, Kind.CLOSED_LINK, Kind.CLOSED_HOLD)
-                .anyMatch(cause -> cutOff.containsTime(cause.getStartNs())
-                        && owner.measureIdleNs(cause.getEndNs()) <= timeouts.recoveryNs());
-        long limitNs = wasIntercepted ? timeouts.getSettlementNs() / 2 : timeouts.stallNs();
-        return (wasIntercepted && mayBeReconnecting)
-                || owner.measureIdleNs(releaseNs) <= (owner.isInferred() ? timeouts.recoveryNs() : limitNs);
     }
 }
