@@ -1,6 +1,8 @@
 package dev.effectcert.proxy.framing;
 
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** Removes from a request's text what differs between requests of one kind. */
@@ -14,9 +16,24 @@ final class Shapes {
     private static final Pattern UNPRINTABLE = Pattern.compile("[^!-~]+");
     private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'?");
 
+    private static final int MAX_CACHED_COUNT = 1024;
+    private static final int MAX_CACHED_LENGTH = 16 << 10;
+    /** Idle cells repeat a few long statements, and matching each one again would saturate the proxy's thread. */
+    private static final Map<String, String> SHAPES_BY_STATEMENT = new ConcurrentHashMap<>();
+
     private Shapes() {}
 
     static String computeSqlShape(String statement) {
+        if (statement.length() > MAX_CACHED_LENGTH) {
+            return removeSqlValues(statement);
+        }
+        if (SHAPES_BY_STATEMENT.size() >= MAX_CACHED_COUNT) {
+            SHAPES_BY_STATEMENT.clear();
+        }
+        return SHAPES_BY_STATEMENT.computeIfAbsent(statement, Shapes::removeSqlValues);
+    }
+
+    private static String removeSqlValues(String statement) {
         return statement.isBlank()
                 ? "empty statement"
                 : removeIds(STRING_LITERAL.matcher(statement).replaceAll("?"));
