@@ -1,4 +1,4 @@
-# Copies a due step to the ready queue, and acknowledges its timer in a second transaction.
+# Copies a due step to the ready queue under a random id, and acknowledges its timer in a second transaction.
 name: copied-timer
 guarantee: exactly-once
 files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]

@@ -72,6 +72,7 @@ engines:
   - {engine: "reference:undeclared-takeover", outcome: blocked, requirement: crash-recovery, reason: undeclared-takeover}
   - {engine: "reference:derived-execution-id", outcome: blocked, requirement: stable-identity, reason: execution-id-reused}
   - {engine: "reference:unmodified", outcome: pass}
+  - {engine: "reference:idempotent-timer-copy", outcome: pass, experiment: experiments/copied-timer.json}
   - {engine: "reference:aggressive-retry", outcome: pass}
   - {engine: "reference:intermittent-gate", outcome: pass}
   - {engine: "reference:commit-wait", outcome: pass, experiment: experiments/read-as-of-local-time.json}

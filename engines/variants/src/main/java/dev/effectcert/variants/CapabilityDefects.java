@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Defects in the code for retries, timers, signals and schedules, which no other workflow reaches. */
@@ -41,14 +42,24 @@ final class CapabilityDefects {
         }
     }
 
-    /** Copies a due step to the ready queue under a new id, and acknowledges its timer in a second transaction. */
+    /** Copies a due step to the ready queue, and acknowledges its timer in a second transaction. That is safe only under a fixed id. */
     static final class CopiedTimer extends StepRunner implements HostExtension {
         private static final String COPY_SEPARATOR = "@";
 
         private final CompletableFuture<EngineHost> readyQueue = new CompletableFuture<>();
+        private final Supplier<String> copySuffix;
 
-        CopiedTimer(HostContext context) {
+        private CopiedTimer(HostContext context, Supplier<String> copySuffix) {
             super(context);
+            this.copySuffix = copySuffix;
+        }
+
+        static CopiedTimer createWithRandomId(HostContext context) {
+            return new CopiedTimer(context, () -> UUID.randomUUID().toString());
+        }
+
+        static CopiedTimer createWithFixedId(HostContext context) {
+            return new CopiedTimer(context, () -> "due");
         }
 
         @Override
@@ -69,7 +80,7 @@ final class CapabilityDefects {
                 super.runStep(snapshot, stepIndex);
                 return;
             }
-            String copyId = getLogicalId(snapshot.workflow(), stepIndex) + COPY_SEPARATOR + UUID.randomUUID();
+            String copyId = getLogicalId(snapshot.workflow(), stepIndex) + COPY_SEPARATOR + copySuffix.get();
             readyQueue
                     .join()
                     .startWorkflow(new Workflow(

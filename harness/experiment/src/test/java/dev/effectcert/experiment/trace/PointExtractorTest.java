@@ -9,6 +9,7 @@ import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.Message.Outcome;
@@ -125,6 +126,20 @@ class PointExtractorTest {
 
         assertThat(formatPoints(extractTrace(crash, run)))
                 .containsExactly("0 REQUEST rescue ANY", "0 REPLY rescue ANY");
+    }
+
+    @Test
+    void shouldKeepOnlyMessagesOfWait() {
+        Experiment timer =
+                new Experiment(WorkflowShape.createWithWait(WaitKind.LONG_TIMER), Precondition.NONE, List.of());
+        Run run = new Run().addExchange(1, "claim", Outcome.NONE);
+        run.effectCount = 1;
+        run.addExchange(2, "suspend", Outcome.NONE);
+        run.observations.add(new Observation(List.of(Point.atStep(Point.Kind.GATE, 1)), null, 0, true, true));
+        run.addExchange(3, "commit", Outcome.NONE);
+
+        assertThat(formatPoints(extractTrace(timer, run)))
+                .containsExactly("1 REQUEST suspend ANY", "1 REPLY suspend ANY");
     }
 
     @Test

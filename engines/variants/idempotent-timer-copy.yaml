@@ -1,0 +1,12 @@
+# Like copied-timer, but the copy has a fixed id, so a second copy changes nothing.
+name: idempotent-timer-copy
+guarantee: exactly-once
+files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
+capabilities: [timers]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    idempotent-timer-copy]
+  executors: 16
+services:
+  - {name: store, command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@store.args"], claimLink: true}
