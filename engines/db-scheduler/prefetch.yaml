@@ -2,6 +2,7 @@ name: db-scheduler
 version: 16.7.1
 guarantee: effectively-once
 files: [schema.sql, target/adapter.jar, target/lib, target/runtime]
+capabilities: [step-retries, timers, schedules]
 timings:
   # An execution is dead after 5 missed heartbeats, which are 1 s apart. The last one can be 1 s old.
   takeoverTimeout: 4s

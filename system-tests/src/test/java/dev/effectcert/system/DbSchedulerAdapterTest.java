@@ -22,5 +22,6 @@ class DbSchedulerAdapterTest extends AbstractAdapterTest {
     @Test
     void shouldVaryOnlyPollingStrategyBetweenManifests() throws IOException {
         assertOnlyDifference("db-scheduler/default-polling.yaml", "LOCK_AND_FETCH", "FETCH");
+        assertOnlyDifference("db-scheduler/single-statement.yaml", "LOCK_AND_FETCH", "SINGLE_STATEMENT");
     }
 }
