@@ -5,7 +5,7 @@
 Two mechanisms staged faults. Scenarios had scripts, planned spares, a joint crash of the services and 700 lines of rules that derived whether each was
 staged. Experiments had an interpreter, retries and their own rules. A scenario's finding could not be replayed, and each new action belonged to only one of the two.
 
-All times below are single runs of `quick` on a 32-core machine with a load average of 60 to 110, on cores that low-priority builds also used. That roughly
+All times below are single runs of `quick` on a 32-core machine with a load average of 60 to 200, on cores that low-priority builds also used. That roughly
 doubled processor times, so only runs in one row or table compare.
 
 ## Where they run
@@ -26,15 +26,18 @@ The choice costs time on a small machine. Processor seconds of the reference eng
 | Scripts on pairs | 20 | 8 | 22 | 25 | 11 | 86 | 53 |
 | 8 cells, two starting at once | 49 | 32 | 34 | 32 | 13 | 160 | 88 |
 | 6 cells, one starting at a time; RocksDB's library unpacked by the build | 36 | 23 | 30 | 30 | 16 | 135 | 75 |
+| Also only C1 in the coordinator, less compilation in the store, and the catalog's order | 33 | 17 | 29 | 29 | 9 | 117 | 67 |
+| Scripts on pairs, directly after that run | 17 | 7 | 21 | 24 | 9 | 78 | 50 |
 
 We had guessed that cells, which mostly wait, would be nearly free. On 2 cores the run is bound by processor time, so the roofline is half the sum.
-The target of 40 s needs a sum below 70, and the harness's own processes take more than that.
+The target of 40 s needs a sum below 70, and the harness's own processes take 67 of that.
 
 | Change | Its own effect |
 |---|---|
 | One start at a time on 2 cores, and a cell's controls before its first scenario | Discarded attempts fell from 6 to 9 a run to 0 or 1. The two were not measured apart |
 | No idle baseline if the run has only scenarios | One heartbeat time for each cell: 1.75 s for the reference engine and 8 s for Quartz, by calculation |
 | RocksDB's library unpacked by the build | A store's processor time fell from 1.7 to 1.3 s |
+| Only C1 in the coordinator of `quick` | Its compiler threads fell from 8.1 to 1.9 s |
 | The catalog's order, longest first | Not measured. Before it, a 6 s scenario was among the last four to start |
 
 Scenarios end before the load if they are the only experiments. The load saturates 2 cores, and noise in a running scenario can block a correct engine.
