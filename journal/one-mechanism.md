@@ -40,6 +40,9 @@ The target of 40 s needs a sum below 70, and the harness's own processes take 67
 | Only C1 in the coordinator of `quick` | Its compiler threads fell from 8.1 to 1.9 s |
 | The catalog's order, longest first | Not measured. Before it, a 6 s scenario was among the last four to start |
 
+Real engines gained little. On 4 such cores, the time outside the load and the quiet window was 63 s for db-scheduler, 82 s for DBOS, 87 s for Quartz, 147 s for Temporal
+and 43 s for BullMQ. The target was half of 60 to 120 s. In db-scheduler's run a cell took 5 s to start, and the longest scenario lasts `recoveryDeadline`, which is 20 s.
+
 Scenarios end before the load if they are the only experiments. The load saturates 2 cores, and noise in a running scenario can block a correct engine.
 
 ## What the interpreter lacked
