@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,19 @@ class PlanTest {
 
     static Plan createPlan(long seed, String profile) {
         return Plan.create(seed, Profiles.load(profile), createManifest(Duration.ofSeconds(3)));
+    }
+
+    @Test
+    void shouldPadOnlyPayloadsOfWorkflowWithPayloadSize() {
+        Plan plan = createPlan(1, "quick");
+        List<PlannedWorkflow> workflows = List.of(
+                new PlannedWorkflow(0, PlannedWorkflow.Purpose.SCENARIO, 0, 0, 0, 1, false, false, null, 16_384),
+                new PlannedWorkflow(1, PlannedWorkflow.Purpose.SCENARIO, 0, 0, 1, 1, false, false));
+
+        Plan cellPlan = plan.createCellPlan(new HostGroup(0, 0, 3), workflows, List.of(), new TreeSet<>());
+
+        assertThat(cellPlan.getPayload(0)).hasSize(16_384);
+        assertThat(cellPlan.getPayload(1)).hasSizeLessThan(16_384);
     }
 
     @Test
