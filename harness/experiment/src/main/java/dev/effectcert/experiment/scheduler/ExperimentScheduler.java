@@ -10,6 +10,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -58,7 +59,8 @@ public final class ExperimentScheduler implements JobSource {
 
         boolean isRequired;
         int attemptCount;
-        int inapplicableCount;
+        /** The agent of each inapplicable attempt that the judge will count. */
+        final List<Integer> inapplicableAgents = new ArrayList<>();
         /** The agent of the running or last attempt, unless the job is queued. */
         int agent = NO_AGENT;
     }
@@ -96,7 +98,7 @@ public final class ExperimentScheduler implements JobSource {
         if (last != null && last.sequence() >= request.sequence()) {
             return last.reply();
         }
-        request.results().forEach(this::acceptResult);
+        request.results().forEach(result -> acceptResult(request.agent(), result));
         List<Job> jobs = Stream.generate(() -> assignJob(request.agent()))
                 .limit(request.idleCellCount())
                 .flatMap(Optional::stream)
@@ -110,7 +112,8 @@ public final class ExperimentScheduler implements JobSource {
     public synchronized void dropAgent(int agent) {
         droppedAgents.add(agent);
         states.forEach((job, state) -> {
-            if (state.agent == agent && (!job.traced() || !tracedBases.contains(job.experiment()))) {
+            boolean hasLostResult = state.inapplicableAgents.removeAll(Set.of(agent)) && !unfinishedJobs.contains(job);
+            if ((hasLostResult || state.agent == agent) && (!job.traced() || !tracedBases.contains(job.experiment()))) {
                 state.attemptCount = 0;
                 queueJob(job, state);
             }
@@ -151,19 +154,22 @@ public final class ExperimentScheduler implements JobSource {
         return nextJob;
     }
 
-    private void acceptResult(JobResult result) {
+    private void acceptResult(int agent, JobResult result) {
         Job job = result.job();
-        if (!result.duration().isZero()) {
-            queue.addDuration(job, result.duration());
-        } else if (unfinishedJobs.contains(job)) {
-            return;
-        }
         // The runs of a trace that have a fault are attempts too, so a correction can name an experiment that was not
         // planned.
         JobState state = states.computeIfAbsent(job, _ -> new JobState());
+        if (result.duration().isZero()) {
+            state.inapplicableAgents.remove(Integer.valueOf(agent));
+            if (unfinishedJobs.contains(job)) {
+                return;
+            }
+        } else {
+            queue.addDuration(job, result.duration());
+        }
         unfinishedJobs.remove(job);
         if (result.status() == Status.INAPPLICABLE) {
-            state.inapplicableCount++;
+            state.inapplicableAgents.add(agent);
         }
         if (result.trace() != null) {
             planFromTrace(result.trace(), state.agent);
@@ -177,7 +183,8 @@ public final class ExperimentScheduler implements JobSource {
         if (result.job().traced()) {
             return MAX_TRACE_ATTEMPTS;
         }
-        if (result.status() == Status.LANDED || state.inapplicableCount >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT) {
+        if (result.status() == Status.LANDED
+                || state.inapplicableAgents.size() >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT) {
             return 1;
         }
         if (result.status() == Status.LAB_NOISE || result.status() == Status.UNFINISHED || state.isRequired) {

@@ -187,6 +187,30 @@ class ExperimentSchedulerTest {
     }
 
     @Test
+    void shouldNotCountInapplicableAttemptsOfDroppedAgent() {
+        run.status = Status.INAPPLICABLE;
+        List<Experiment> expected = run.finishRun(0, 1);
+
+        run.scheduler.dropAgent(1);
+
+        assertThat(run.finishRun(0)).hasSameSizeAs(expected).hasSameElementsAs(expected);
+    }
+
+    @Test
+    void shouldNotCountInapplicableAttemptThatLaterRecordDiscards() {
+        run.status = Status.INAPPLICABLE;
+        Experiment experiment = run.finishRun(0).stream()
+                .filter(attempt -> run.isRequiredByExperiment.getOrDefault(attempt, false))
+                .findFirst()
+                .orElseThrow();
+        JobResult correction = new JobResult(new Job(experiment, false), Status.LAB_NOISE, null, Duration.ZERO);
+
+        run.advanceAgent(0, List.of(correction));
+
+        assertThat(Collections.frequency(run.finishRun(0), experiment)).isEqualTo(3);
+    }
+
+    @Test
     void shouldRetryExperimentThatLaterRecordDiscards() {
         Experiment experiment = run.finishRun(0).getFirst();
         JobResult correction = new JobResult(new Job(experiment, false), Status.LAB_NOISE, null, Duration.ZERO);
