@@ -1,7 +1,78 @@
 # Blind trial
 
-The built-in variants were written with knowledge of the harness, so they cannot show how it does on unseen engines. This trial
-ran 12 engines that were written without that knowledge, at commit `d73f129`.
+The built-in variants were written with knowledge of the harness, so they cannot show how it does on unseen engines.
+
+## The first set
+
+A model wrote [30 broken and 10 correct engines](../benchmarks/blind/first/README.md) from the contract and public bug reports. Their expected outcomes are
+model-labelled. Each ran once at commit `897c3a0`, alone on a 4-core AMD EPYC machine:
+
+```sh
+benchmarks/blind/run benchmarks/blind/first --seeds 1 --output runs/blind --cells=48
+```
+
+| Engines | `fail` | `blocked` | `pass` |
+|---|---|---|---|
+| 30 broken | 28 | 1 | 1 |
+| 10 correct | 0 | 0 | 10 |
+
+These are the first results, unchanged. Explained repeats are those that a recorded loss permits; correct engines have them too.
+
+| Engine | Seed | Expected | Outcome | Reasons | Explained repeats | Seconds |
+|---|---|---|---|---|---|---|
+| `asynchronous-commit` | 1 | fail | fail | repeated-effect | 0 | 92 |
+| `checkpoint-only-renewal` | 1 | fail | fail | unjustified-repeat | 13 | 50 |
+| `completed-job-rescue` | 1 | fail | fail | unjustified-repeat | 958 | 73 |
+| `concurrent-commit-and-send` | 1 | fail | fail | repeated-effect | 0 | 48 |
+| `correct-cancel-on-lease-loss` | 1 | pass | pass |  | 0 | 204 |
+| `correct-declared-step-timeout` | 1 | pass | pass |  | 803 | 198 |
+| `correct-early-successor` | 1 | pass | pass |  | 392 | 238 |
+| `correct-hedged-delivery` | 1 | pass | pass |  | 0 | 196 |
+| `correct-late-resend` | 1 | pass | pass |  | 203 | 200 |
+| `correct-no-takeover` | 1 | pass | pass |  | 66 | 144 |
+| `correct-rerun-after-refusal` | 1 | pass | pass |  | 203 | 211 |
+| `correct-shutdown-handover` | 1 | pass | pass |  | 290 | 267 |
+| `correct-stable-delivery-id` | 1 | pass | pass |  | 298 | 257 |
+| `correct-start-marker` | 1 | pass | pass |  | 0 | 182 |
+| `deferred-ack` | 1 | fail | fail | unjustified-repeat | 10 | 49 |
+| `delivery-id-per-timeout` | 1 | fail | fail | repeated-effect | 0 | 48 |
+| `drain-without-extension` | 1 | fail | fail | unjustified-repeat | 11 | 51 |
+| `expiring-deduplication` | 1 | fail | fail | unjustified-repeat | 34 | 75 |
+| `fan-in-race` | 1 | fail | fail | unjustified-repeat | 16 | 50 |
+| `heartbeat-starvation` | 1 | fail | fail | unjustified-repeat | 116 | 116 |
+| `ignored-checkpoint-rejection` | 1 | fail | fail | unjustified-repeat | 14 | 48 |
+| `lexicographic-recovery` | 1 | fail | **pass** |  | 207 | 244 |
+| `non-atomic-claim` | 1 | fail | fail | unjustified-repeat | 0 | 40 |
+| `non-idempotent-publish` | 1 | fail | fail | unjustified-repeat | 14 | 48 |
+| `periodic-checkpoint` | 1 | fail | fail | unjustified-repeat | 154 | 104 |
+| `process-scoped-token` | 1 | fail | fail | unjustified-repeat | 7 | 38 |
+| `receipt-scoped-deduplication` | 1 | fail | fail | unjustified-repeat | 13 | 49 |
+| `release-before-drain` | 1 | fail | fail | unjustified-repeat | 11 | 49 |
+| `renewal-loop-exit` | 1 | fail | fail | unjustified-repeat | 82 | 111 |
+| `retry-and-requeue` | 1 | fail | fail | unjustified-repeat | 10 | 48 |
+| `shutdown-clears-marker` | 1 | fail | fail | repeated-effect | 0 | 42 |
+| `stale-rescuer-snapshot` | 1 | fail | **blocked** | undetermined-repeat | 317 | 260 |
+| `takeover-clears-outbox` | 1 | fail | fail | repeated-effect | 0 | 50 |
+| `truncated-extension-batch` | 1 | fail | fail | unjustified-repeat | 52 | 79 |
+| `uncancelled-timeout` | 1 | fail | fail | unjustified-repeat | 10 | 49 |
+| `unextended-prefetch` | 1 | fail | fail | unjustified-repeat | 59 | 73 |
+| `unfenced-checkpoint` | 1 | fail | fail | unjustified-repeat | 10 | 62 |
+| `unfenced-unlock` | 1 | fail | fail | unjustified-repeat | 10 | 47 |
+| `unscoped-startup-recovery` | 1 | fail | fail | unjustified-repeat | 3 | 48 |
+| `update-only-heartbeat` | 1 | fail | fail | unjustified-repeat | 10 | 49 |
+
+Both labels of the misses hold: each engine repeats a step whose execution was not lost.
+
+| Engine | Cause |
+|---|---|
+| `lexicographic-recovery` | The only late takeover was at step 997, where "996" is the greatest index as text too |
+| `stale-rescuer-snapshot` | The store has one route, so the rescuer's read and write had the shape of every other request, and were no points. The defect fired twice in the load, beside a crash, which left both repeats undetermined. With seed 2 the engine passed |
+
+After [the changes that followed](enumeration-depth.md), at commit `80fde60`, all 30 failed and all 10 passed, again once each with seed 1. That result is not blind.
+
+## An earlier trial
+
+This trial ran 12 engines that were written without that knowledge, at commit `d73f129`.
 
 | Engines | `fail` | `blocked` | `pass` |
 |---|---|---|---|
@@ -10,7 +81,7 @@ ran 12 engines that were written without that knowledge, at commit `d73f129`.
 
 These are the first results. A rerun after a fix is no longer blind, and does not replace them.
 
-## Method
+### Method
 
 A model wrote the engines from `docs/protocol.md`, `manifest.md`, `integration.md`, `sdks.md`, the top of `verdicts.md` through
 "Repeats", the Python example and a summary of public bug reports. It read neither the harness's source nor its variants or actions.
@@ -30,7 +101,7 @@ repeated an effect that the base sent once. The 4 correct labels rest on reasoni
 The sample is small, has one seed and one architecture, and favours defects that the docs do not name. It does not estimate a
 detection rate. The engines and the script are not in the repository.
 
-## Results
+### Results
 
 The guarantee is `effectively-once` unless stated.
 
@@ -49,7 +120,7 @@ The guarantee is `effectively-once` unless stated.
 | `self-fencing` | Confirms its lease before each send, and never renews or writes under an expired lease | `pass` | `pass` |
 | `binary-at-most-once` (`at-most-once`) | Uses pooled connections with its own binary framing; abandons a started step and runs the later ones | `pass` | `pass` |
 
-## The four that did not fail
+### The four that did not fail
 
 - `stale-cache` needs ownership to return to a live host: A is displaced, B checkpoints a step and is lost, and A claims again.
 - `archive-restart` needs a repeated start at least 23 s after completion. No manifest field declares a retention period.
@@ -59,7 +130,7 @@ The guarantee is `effectively-once` unless stated.
   `takeoverTimeout` but not the lease. The repeat came after the release, and 789 ms of waiting for the store counted as a doubt.
   The history fits the defect but does not prove that it was the cause.
 
-## What the docs left unclear
+### What the docs left unclear
 
 Nothing in them prevented an integration: every engine passed `check` at the first attempt. At the tested commit:
 

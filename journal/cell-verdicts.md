@@ -39,6 +39,8 @@ That finding had one fault, but needed a takeover that the fault did not force. 
 that failed most often. In one trial it found the pair that forces the takeover, and `selftest`'s version of that pair recurred in 20 of 20. So did its
 experiments for `unseparated-logical-id` and `expired-outbox`.
 
+At commit `80fde60`, `replay F1` of a run of the experiments with a refusal exited 1 in 20 of 20 tries: 9 by the finding's own experiment, and 11 by that pair.
+
 With `--engine reference`, seven of the eight replays exited 0. That of `check-then-commit` exited 2, because the correct engine does not send the
 request at its point.
 
