@@ -37,7 +37,7 @@ class ContractCheckTest {
 
     @Tag("adapters")
     @ParameterizedTest
-    @ValueSource(strings = {"db-scheduler", "quartz", "dbos", "temporal"})
+    @ValueSource(strings = {"db-scheduler", "quartz", "dbos", "temporal", "pg-boss"})
     void shouldAcceptAdapter(String adapter) throws Exception {
         Files.createSymbolicLink(directory.resolve("engines"), CommandProcess.LAUNCHER.resolveSibling("engines"));
         // Temporal's server is installed outside /usr.
