@@ -3,7 +3,7 @@
 ## Problem
 
 Public reports have duplicates up to 3 hours after completion, which no quiet window sees. Engines also order records by their hosts' wall
-clocks, and all hosts of a run share one clock. Three variants with such defects can pass every other experiment.
+clocks, and all hosts of a run share one clock.
 
 ## Shifting a clock
 

@@ -26,4 +26,24 @@ compared with the variant's description. The comparison is model-labelled, by th
 
 All three wrong causes came from the main deployment, where an unrelated fault touched the same step. Two blamed the store, because the
 joint crash kills owners and services together. A crash of the owner now takes precedence, which in turn makes `volatile-outbox` less precise.
-Findings from cells have no unrelated faults, so the verdict lists them first. Their causes have not been scored.
+Findings from cells have no unrelated faults, so the verdict lists them first.
+
+## Causes from experiments
+
+The rules now also read the experiment's points and actions, and 21 causes were added. Comparisons are again model-labelled by the rules' author, on
+the first finding of one `quick` run or replay.
+
+| Sample | Right before the rules saw it | Wrong |
+|---|---|---|
+| 20 stored runs of variants, Python engines and DBOS | 15 | `outbox-pop` and `prefix-cursor` blamed the store, `double-requeue` a late ack, `session-lock-idle-timeout` a restart, and a completion on a closed connection a lost reply |
+| 10 variants, drawn at random | 9 | `replayed-takeovers` blamed the restart of an unrelated host |
+
+The rules were then reordered for these misses, and have not been scored on a further sample. Wrong guess: a cell's findings have unrelated faults too.
+Every action keeps a step at its gate, and a late repeat falls into the next experiment. So the first finding is the one with the mildest action, and after completion
+only a restart, a submission or a clock jump is blamed.
+
+| Further evidence | Choice |
+|---|---|
+| Store requests | The shapes of an experiment's last 64 requests are one record. Payloads could hold secrets, and recording only failing experiments would miss late repeats |
+| Log lines | Only those with an id of the step or its workflow. A time window would also quote a restarted host's connection string |
+| What the defect needs | The experiments that differ in one respect and had no violation. They have already run, so this costs no trial |

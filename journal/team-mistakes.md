@@ -52,6 +52,12 @@ a reset, and never that for a timeout. Blocking on a late retry was rejected, si
 withheld for as long as its connection is open and the workflow is incomplete, up to `recoveryDeadline` more. A truthful host has
 disconnected by then: the harness time of `reference` was 27.4 s before and 26.9 s after, in one run each.
 
+## Measuring the timings
+
+A run finds a wrong timing only after minutes, and names a symptom. `check` now measures each under one fault. One sample refutes a bound and cannot prove
+it, so a declared value stays unless it is contradicted. A takeover is timed from the submission, before which no lease begins; timed from the fault, a slow
+`check` would accuse a truthful manifest. A host that exits at once on SIGTERM only gets a warning, since an engine may lack a drain. The templates of `init` had none.
+
 ## One executor
 
 Wrong guess: two dispatches that wait at one host's claim entry together contradict `host.executors: 1`. That rule blocked

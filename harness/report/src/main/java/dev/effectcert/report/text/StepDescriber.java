@@ -22,7 +22,6 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
-import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
@@ -83,11 +82,10 @@ public final class StepDescriber {
         return events;
     }
 
-    /** A period is recorded when it ends, which is after its consequences. */
+    /** A period is recorded when it ends, which is after its consequences. A host's stall stays, since it begins before the pause that caused it. */
     private static StepHistory.Entry moveToStart(StepHistory.Entry entry) {
         long durationNs = switch (entry.record().event()) {
             case MessageHeld held -> held.durationNs();
-            case HostStalled stall -> stall.durationNs();
             case AgentStalled stall -> stall.durationNs();
             case ServiceDelayed delay -> delay.durationNs();
             case StatusDelayed delay -> delay.durationNs();

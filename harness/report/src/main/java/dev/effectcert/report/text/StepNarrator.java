@@ -70,8 +70,7 @@ public final class StepNarrator {
                 addClause(clauses, new Clause(event.hosts(), text));
             }
         }
-        List<String> texts =
-                new ArrayList<>(clauses.stream().map(StepNarrator::formatClause).toList());
+        List<String> texts = formatClauses(clauses);
         if (texts.size() > MAX_CLAUSES) {
             texts.subList(MAX_CLAUSES / 2, texts.size() - MAX_CLAUSES / 2).clear();
             texts.add(MAX_CLAUSES / 2, "...");
@@ -95,6 +94,19 @@ public final class StepNarrator {
         } else {
             clauses.add(clause);
         }
+    }
+
+    /** Consecutive clauses about one host share their subject. */
+    private static List<String> formatClauses(List<Clause> clauses) {
+        List<String> texts = new ArrayList<>();
+        List<Integer> subject = List.of();
+        for (Clause clause : clauses) {
+            boolean sharesSubject =
+                    clause.hosts().equals(subject) && subject.size() == 1 && !subject.contains(StepEvent.SERVICES);
+            texts.add(sharesSubject ? texts.removeLast() + ", then " + clause.text() : formatClause(clause));
+            subject = clause.hosts();
+        }
+        return texts;
     }
 
     private static String formatClause(Clause clause) {

@@ -71,7 +71,7 @@ class FindingViewTest {
 
         assertThat(history.story())
                 .isEqualTo(
-                        "Host 1 began the step; host 1 was paused for 3.0 s; host 2 began it again 2.0 s later; host 2 sent the effect; host 1 sent the effect too.");
+                        "Host 1 began the step, then was paused for 3.0 s; host 2 began it again 2.0 s later, then sent the effect; host 1 sent the effect too.");
         assertThat(history.cause()).isEqualTo(LikelyCause.MISSING_FENCE);
     }
 

@@ -81,7 +81,7 @@ class RepeatDiagnosisTest {
                 describeHistory(false, "DELAY_MESSAGE@REPLY@0", "begin0 point0 wait0 begin1 held0 send0 send1");
 
         assertThat(history.story())
-                .containsSubsequence("host 0 had the reply to \"READ\" delayed", "host 1 began it again");
+                .containsSubsequence("then had the reply to \"READ\" delayed", "host 1 began it again");
         assertThat(history.events()).map(StepEvent::offsetNs).isSorted();
     }
 
