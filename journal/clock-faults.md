@@ -46,3 +46,14 @@ new kind of loss, which would excuse every repeat of its experiment. So the judg
 - A jump waits one heartbeat time after completion, and its cell gets no further request, so retention may end.
 
 The price: a defect of an `effectively-once` engine that needs a larger skew is not found.
+
+## Results
+
+| Engines | Runs | Result |
+|---|---|---|
+| 3 broken variants and 2 correct ones | `selftest --seeds 5` | 25 of 25 as expected |
+| BullMQ, db-scheduler, Quartz | All 10 experiments, once each | Pass, and all landed. Three experiments also landed in a lab's sandbox for each of the first two |
+| Temporal | All 6, once | Pass. The skews landed, and the jumps are reported as not covered |
+
+Clock experiments run one at a time, to share a cell. The first scheduler still counted the waiting ones as queued, so the pool kept starting cells for
+them: 88 in one run, against 4 or 5 now.

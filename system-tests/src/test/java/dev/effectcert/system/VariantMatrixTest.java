@@ -3,6 +3,7 @@ package dev.effectcert.system;
 import static dev.effectcert.system.CommandProcess.runCommand;
 import static dev.effectcert.system.GroundTruthComparison.assertMatchesGroundTruth;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.effectcert.protocol.config.YamlFiles;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ class VariantMatrixTest {
     @MethodSource("listVariants")
     void shouldGiveExpectedVerdictWithFindingsThatMatchGroundTruth(String variant) throws Exception {
         CommandProcess selftest = runCommand(directory, "selftest --keep --output out --variants " + variant, 0);
+        assumeFalse(selftest.readStderr().contains("needs libfaketime"), "libfaketime is not installed");
 
         assertThat(selftest.readStdout()).contains(variant, "1 of 1 runs gave the expected result");
         assertMatchesGroundTruth(directory.resolve("out/" + variant + "-seed-1"));
