@@ -5,22 +5,37 @@ import contextlib
 import json
 import shutil
 import sys
-import threading
 import time
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 
 from audit.checker.checks import find_violations, summarize_history
+from audit.checker.history import Round
 from audit.checker.history_loader import load_history
 from audit.client.lab_client import LabClient
+from audit.client.probe_log import ProbeLog
 from audit.client.prober import OWNER_TEAM, Prober
 from audit.client.record_log import RecordLog
 from audit.client.recorder import Recorder
-from audit.client.submission import ALL_WORKLOADS, plan_submissions
+from audit.client.replay import replay_findings
+from audit.client.submission import (
+    CELL_WORKLOADS,
+    EXHAUSTIVE_WORKLOAD,
+    LONG_WORKLOADS,
+    VARIANT_WORKLOADS,
+    plan_submissions,
+)
 from audit.lab.local_lab import RECORDER_SOCKET, LocalLab
+from audit.lab.network import CLIENT_ADDRESS
 from audit.lab.schedule import Schedule
+from audit.lab.upgrade import probe_released_data
 
 LAUNCHER = Path(__file__).parent.parent / "effectcert"
+
+
+def print_round(*names: Round) -> None:
+    print(time.strftime("%X"), "round", *names, file=sys.stderr)
 
 
 def audit_local_lab(options: argparse.Namespace) -> int:
@@ -31,38 +46,60 @@ def audit_local_lab(options: argparse.Namespace) -> int:
     lab = LocalLab(options.effectcert.resolve(), output_directory / "lab")
     log = RecordLog(records_directory / "faults.jsonl")
     shard_names = [[node.name for node in shard] for shard in lab.shards]
-    log.append_record("topology", shards=shard_names, agents=[node.name for node in lab.agents])
+    log.append_record("topology", shards=shard_names, agents=[node.name for node in lab.agents + lab.cell_agents])
+    log.append_record("rounds", names=options.rounds)
     shutil.copy(lab.credentials_directory / "public-key.pem", records_directory)
     recorder = Recorder(records_directory / "hosts.jsonl", RECORDER_SOCKET)
-    threading.Thread(target=recorder.serve_forever, daemon=True).start()
+    recorder.publish_listener(CLIENT_ADDRESS)
+    recorder.start_thread()
     clients_directory = lab.credentials_directory / "clients"
     client = LabClient(clients_directory / f"{OWNER_TEAM}.yaml", RECORDER_SOCKET, records_directory)
-    prober = Prober(client, options.effectcert.resolve(), clients_directory, records_directory)
+    probe_log = ProbeLog(options.effectcert.resolve(), records_directory)
+    schedule = Schedule(options.seed, lab, client, Prober(client, probe_log, clients_directory, records_directory), log)
+    tasks: list[tuple[set[Round], Callable[[], None]]] = [
+        ({Round.CELLS, Round.VARIANTS}, lambda: schedule.run_tolerated_rounds(options.rounds)),
+        ({Round.CELLS}, lambda: replay_findings(probe_log, records_directory)),
+        ({Round.OUTAGES}, schedule.run_outages_round),
+        ({Round.RESTART}, schedule.run_restart_round),
+        ({Round.ROLLBACK}, schedule.run_rollback_round),
+        ({Round.UPGRADE}, lambda: probe_released_data(probe_log, output_directory / "released")),
+    ]
     # A timeout is in the records, so the checker reports it.
     with contextlib.closing(client), contextlib.suppress(TimeoutError):
-        Schedule(options.seed, lab, client, prober, log).run_rounds()
+        schedule.start_lab()
+        for rounds, run_task in tasks:
+            if selected_rounds := rounds.intersection(options.rounds):
+                print_round(*sorted(selected_rounds))
+                run_task()
     for node in lab.nodes:
         node.kill_process()
     return check_records(records_directory)
 
 
 def record_hosts(options: argparse.Namespace) -> int:
-    Recorder(options.file, options.recorder).serve_forever()
+    recorder = Recorder(options.file, options.recorder)
+    recorder.publish_listener()
+    recorder.serve_forever()
     return 0
 
 
-def submit_rounds(options: argparse.Namespace) -> int:
+def submit_workloads(options: argparse.Namespace) -> int:
     client = LabClient(options.clients / f"{OWNER_TEAM}.yaml", options.recorder, options.records)
-    prober = Prober(client, options.effectcert.resolve(), options.clients, options.records)
+    log = ProbeLog(options.effectcert.resolve(), options.records)
+    log.append_record("rounds", names=[Round.VARIANTS, Round.OUTAGES, Round.CELLS, Round.RESTART])
+    prober = Prober(client, log, options.clients, options.records)
+    first_submissions = plan_submissions(options.seed, [EXHAUSTIVE_WORKLOAD, *CELL_WORKLOADS, *VARIANT_WORKLOADS])
+    outage_submissions = plan_submissions(options.seed + 1, LONG_WORKLOADS)
+    prober.record_plans(first_submissions + outage_submissions)
     with contextlib.closing(client):
-        for seed in range(options.seed, options.seed + options.rounds):
-            submissions = plan_submissions(seed, ALL_WORKLOADS)
-            prober.record_plans(submissions)
-            client.run_submissions(submissions)
-            if seed == options.seed:
-                prober.probe_and_purge_run()
+        print_round(Round.CELLS, Round.VARIANTS)
+        client.run_submissions(first_submissions)
+        prober.probe_and_purge_run()
+        print_round(Round.OUTAGES)
+        client.run_submissions(outage_submissions)
         prober.probe_purged_runs()
     prober.verify_runs()
+    replay_findings(log, options.records)
     return 0
 
 
@@ -82,14 +119,16 @@ def build_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True)
     local = commands.add_parser("local", prog="audit/run", help="audit a lab on this machine; start it with audit/run")
     local.add_argument("--output", type=Path, default=time.strftime("runs/audit-%Y%m%d-%H%M%S"), help="a new directory")
+    local.add_argument(
+        "--only", dest="rounds", nargs="+", type=Round, choices=Round, default=list(Round), help="default: every round"
+    )
     local.set_defaults(run_command=audit_local_lab)
     record = commands.add_parser("record", help="record the hosts of this machine's agent until stopped")
     record.add_argument("file", type=Path, help="the .jsonl file to append to")
     record.set_defaults(run_command=record_hosts)
     submit = commands.add_parser("submit", help="submit runs to an existing lab, and record its responses")
     submit.add_argument("--clients", type=Path, required=True, help="the directory of the teams' client files")
-    submit.add_argument("--rounds", type=int, default=1, help="each runs every workload with one seed; default: 1")
-    submit.set_defaults(run_command=submit_rounds)
+    submit.set_defaults(run_command=submit_workloads)
     check = commands.add_parser("check", help="check a records directory against each promise")
     check.set_defaults(run_command=lambda options: check_records(options.records))
     for command in (local, submit):

@@ -22,7 +22,7 @@ def check_no_missed_duplicate(_history: History, run: Run) -> Iterator[str]:
 
 
 def _find_justified_reasons(run: Run) -> set[str]:
-    attempts = [call.to_attempt() for call in run.find_calls("/v1/effects")]
+    attempts = [call.to_attempt() for call in run.find_calls("/v1/effects") if call.status in (204, None)]
     if run.workload.variant is Variant.LOST_EFFECT:
         return {"lost-effect"}
     if not find_repeated_steps(attempts):
@@ -31,7 +31,8 @@ def _find_justified_reasons(run: Run) -> set[str]:
         return {"repeated-effect"}
     if find_repeated_steps(attempts, Guarantee.EFFECTIVELY_ONCE):
         return {"repeated-effect", "unstable-logical-id"}
-    return {"unjustified-repeat"} if run.workload.variant is Variant.IMMEDIATE_DUPLICATE else set()
+    repeats_without_loss = run.workload.variant in (Variant.IMMEDIATE_DUPLICATE, Variant.CELL_DUPLICATE)
+    return {"unjustified-repeat"} if repeats_without_loss else set()
 
 
 def check_no_invented_violation(_history: History, run: Run) -> Iterator[str]:
@@ -48,11 +49,13 @@ def check_every_repeat_reported(_history: History, run: Run) -> Iterator[str]:
         rows = [row for row in run.verdict["requirements"] if (row["id"], row["status"]) == ("single-effect", "unmet")]
         other_count = sum(finding["reason"] != "repeated-effect" for row in rows for finding in row["findings"])
         reported_count = sum(row["findingCount"] for row in rows) - other_count
+        deployments = run.list_deployments()
     elif run.outcome == "pass":
         reported_count = run.verdict["coverage"]["explainedRepeatCount"]
+        deployments = run.list_retained_deployments()
     else:
         return
-    count = sum(len(find_repeated_steps(part.bundle.find_engine_attempts())) for part in run.list_deployments())
+    count = sum(len(find_repeated_steps(part.bundle.find_engine_attempts())) for part in deployments)
     if reported_count != count:
         yield f"the verdict reports {reported_count} repeated steps, but the evidence has {count}"
 

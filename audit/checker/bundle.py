@@ -25,6 +25,13 @@ class Bundle:
     def find_records(self, type_name: str) -> list[EvidenceRecord]:
         return [record for record in self._list_own_records() if record.type_name == type_name]
 
+    def find_run_records(self, type_name: str) -> list[EvidenceRecord]:
+        """Reads every deployment."""
+        return [record for record in self.records.values() if record.type_name == type_name]
+
+    def find_dropped_agents(self) -> set[int]:
+        return {record.event["agent"] for record in self.find_run_records("AgentDropped") if record.agent == 0}
+
     def find_attempt_times(self, agent: int) -> list[int]:
         """Returns when `agent` recorded each attempt of any deployment, in ascending nanoseconds."""
         records = (record for record in self.records.values() if record.agent == agent)
@@ -59,6 +66,7 @@ def read_bundle(evidence_directory: Path) -> Bundle:
         bundle.alterations.append("run.json does not match runDigest")
     if index["scheduleDigest"] != bundle.schedule_digest:
         bundle.alterations.append("schedule.json does not match scheduleDigest")
+    defects: list[tuple[int, str]] = []
     for agent, lane, shard in itertools.product(*(range(run[f"{key}Count"]) for key in ("agent", "lane", "shard"))):
         name = f"agent{agent}-lane{lane}-shard{shard}"
         try:
@@ -69,10 +77,16 @@ def read_bundle(evidence_directory: Path) -> Bundle:
         stream_key = {"agent": agent, "lane": lane, "shard": shard}
         if not _contains_end(index["exported"], stream_key, stream):
             bundle.alterations.append(f"{name} does not end where the index says")
-        if not (stream.is_closed and _contains_end(index["seals"], stream_key, stream)):
-            bundle.defects.append(f"{name} is not closed at its seal")
+        if not _contains_end(index["seals"], stream_key, stream):
+            bundle.defects.append(f"{name} does not end at its seal")
+        elif not stream.is_closed:
+            defects.append((agent, f"{name} is not closed at its seal"))
         _merge_records(bundle, name, stream)
-    bundle.defects += [f"agent {agent} has a gap" for agent in range(run["agentCount"]) if _has_gap(bundle, agent)]
+    defects += [(agent, f"agent {agent} has a gap") for agent in range(run["agentCount"]) if _has_gap(bundle, agent)]
+    # Only an agent that holds nothing but cells may be dropped. Those have the last numbers.
+    first_cell_agent = run["agentCount"] - run.get("cellAgentCount", 0)
+    dropped_agents = bundle.find_dropped_agents()
+    bundle.defects += [defect for agent, defect in defects if agent < first_cell_agent or agent not in dropped_agents]
     return bundle
 
 

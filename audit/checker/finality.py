@@ -57,13 +57,18 @@ def _needs_quiet_window(history: History, run: Run) -> bool:
     return run.outcome == "pass" or not (history.may_be_aborted(run) or run.bundle.find_records("LimitExceeded"))
 
 
+def _list_sent_times(run: Run) -> list[float]:
+    """Returns when each attempt that restarts the quiet window was sent, the latest first."""
+    calls = (call for deployment in run.list_retained_deployments() for call in deployment.find_calls("/v1/effects"))
+    return sorted((call.sent_time for call in calls if call.status not in (None, HTTPStatus.GONE)), reverse=True)
+
+
 def check_quiet_window(history: History, run: Run) -> Iterator[str]:
-    calls = (call for deployment in run.list_deployments() for call in deployment.find_acked_effects())
-    sent_times = sorted((call.sent_time for call in calls), reverse=True)
-    sent_times = sent_times[len(find_agents_with_late_attempt(run)) :]
+    sent_times = _list_sent_times(run)[len(find_agents_with_late_attempt(run)) :]
     if not sent_times or not _needs_quiet_window(history, run):
         return
-    refusal_times = [call.response_time for call in run.calls if call.status == HTTPStatus.GONE]
+    calls = (call for deployment in run.list_retained_deployments() for call in deployment.calls)
+    refusal_times = [call.response_time for call in calls if call.status == HTTPStatus.GONE]
     silence_s = min([run.sealed_time, *refusal_times]) - sent_times[0]
     if silence_s < run.workload.quiet_window_s - CLOCK_TOLERANCE_S:
         yield f"sealed at most {silence_s:.1f} s after an attempt; the quiet window is {run.workload.quiet_window_s} s"
@@ -75,6 +80,22 @@ def check_recorded_quiet_window(history: History, run: Run) -> Iterator[str]:
     for agent, silences_s in _measure_final_silences(run).items():
         if silences_s[-1] < run.workload.quiet_window_s and agent not in find_agents_with_late_attempt(run):
             yield f"agent {agent} recorded its seal {silences_s[-1]:.3f} s after an attempt"
+
+
+def check_hosts_outlive_quiet_window(_history: History, run: Run) -> Iterator[str]:
+    """A deployment that was stopped early is silent, but could not have sent a late duplicate."""
+    if run.outcome != "pass" or not (sent_times := _list_sent_times(run)):
+        return
+    cells = {deployment.bundle.cell for deployment in run.list_retained_deployments()}
+    for (cell, host), exit_time in run.exit_times.items():
+        remaining_s = sent_times[0] + run.workload.quiet_window_s - exit_time
+        if cell in cells and remaining_s > CLOCK_TOLERANCE_S:
+            yield f"pass, although host {host} of cell {cell} exited {remaining_s:.1f} s before the quiet window ended"
+
+
+def check_provisional_violation_never_passes(_history: History, run: Run) -> Iterator[str]:
+    if run.outcome == "pass" and run.provisional_violation:
+        yield f"pass after the provisional violation {run.provisional_violation}"
 
 
 def check_reads_never_change(history: History) -> Iterator[str]:

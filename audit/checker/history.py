@@ -29,9 +29,12 @@ class GatewayCall:
     response_time: float = math.inf
     status: int | None = None
 
+    @property
+    def is_acked_effect(self) -> bool:
+        return self.path == "/v1/effects" and self.status == HTTPStatus.NO_CONTENT
+
     def to_attempt(self) -> Attempt:
-        fields = (self.body[key] for key in ("logicalId", "deliveryId", "executionId", "payload"))
-        return Attempt(self.host, self.incarnation, *fields)
+        return Attempt.from_request(self.host, self.incarnation, self.body)
 
 
 @dataclass(frozen=True)
@@ -56,22 +59,33 @@ class ResourceRead:
     response_time: float
 
 
+class Round(StrEnum):
+    VARIANTS = "variants"
+    OUTAGES = "outages"
+    CELLS = "cells"
+    RESTART = "restart"
+    ROLLBACK = "rollback"
+    UPGRADE = "upgrade"
+
+
 class ProbeTopic(StrEnum):
     ACCESS = "access"
     INVALID_REQUEST = "invalid-request"
     PURGE = "purge"
+    REPLAY = "replay"
     ROLLBACK = "rollback"
+    UPGRADE = "upgrade"
     VERIFICATION = "verification"
 
 
 @dataclass(frozen=True)
 class Probe:
-    """A request or command, with the HTTP statuses, exit codes or texts that the docs allow, and the actual one."""
+    """A request or command, with the HTTP statuses, exit codes or values that the docs allow, and the actual one."""
 
     topic: ProbeTopic
     request: str
-    expected: Sequence[int | str]
-    actual: int | str
+    expected: Sequence[object]
+    actual: object
     # Empty if the caller was entitled to the run that it read.
     output: str
 
@@ -82,6 +96,7 @@ class Run:
 
     run_id: str
     submission: Submission
+    # The agents of the main deployment.
     agents: list[str]
     attempt_number: int
     rerun_id: str | None
@@ -95,6 +110,10 @@ class Run:
     # When the lab responded to a cancellation.
     cancel_time: float | None = None
     cell_calls: dict[int, list[GatewayCall]] = field(default_factory=dict)
+    # By cell and host, a time by which the host's last process had exited. The main deployment's cell is None.
+    exit_times: dict[tuple[int | None, int], float] = field(default_factory=dict)
+    # What any status of the run showed as `provisionalViolation`.
+    provisional_violation: object = None
 
     @property
     def workload(self) -> Workload:
@@ -111,6 +130,12 @@ class Run:
             for cell in self.bundle.list_cells()
         ]
 
+    def list_retained_deployments(self) -> list["Run"]:
+        """Omits the cells of dropped agents."""
+        agents = self.bundle.find_dropped_agents()
+        cells = {record.cell for record in self.bundle.records.values() if record.agent in agents} - {None}
+        return [deployment for deployment in self.list_deployments() if deployment.bundle.cell not in cells]
+
     def find_reasons(self, status: str) -> set[str]:
         return {row["reason"] for row in self.verdict["requirements"] if row["status"] == status}
 
@@ -118,7 +143,7 @@ class Run:
         return [call for call in self.calls if call.path == path]
 
     def find_acked_effects(self) -> list[GatewayCall]:
-        return [call for call in self.find_calls("/v1/effects") if call.status == HTTPStatus.NO_CONTENT]
+        return [call for call in self.calls if call.is_acked_effect]
 
 
 @dataclass
@@ -127,6 +152,7 @@ class History:
     agents: list[str]
     public_key_path: Path
     runs: list[Run] = field(default_factory=list)
+    rounds: set[Round] = field(default_factory=lambda: set(Round))
     faults: list[Fault] = field(default_factory=list)
     reads: list[ResourceRead] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)

@@ -2,31 +2,37 @@
 
 import json
 import multiprocessing
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
 from audit.checker.bundle import read_bundle
-from audit.checker.history import Fault, GatewayCall, History, Probe, ResourceRead, Run
+from audit.checker.history import Fault, GatewayCall, History, Probe, ResourceRead, Round, Run
 from audit.client.submission import Submission, Workload
 from audit.engine.settings import Guarantee, JsonObject, Variant
 
 RecordsByType = dict[str, list[JsonObject]]
 
 
-def load_history(records_directory: Path) -> History:
-    public_key_path = (records_directory / "public-key.pem").resolve(strict=True)
+def read_records(records_directory: Path) -> RecordsByType:
     records: RecordsByType = defaultdict(list)
     for path in sorted(records_directory.glob("*.jsonl")):
         for line in path.read_bytes().splitlines():
             record = json.loads(line)
             records[record["type"]].append(record)
+    return records
+
+
+def load_history(records_directory: Path) -> History:
+    public_key_path = (records_directory / "public-key.pem").resolve(strict=True)
+    records = read_records(records_directory)
     if len(records["topology"]) != 1:
         raise ValueError(f"{records_directory}: expected one topology record, but found {len(records['topology'])}")
     topology = records["topology"][0]
     history = History(topology["shards"], topology["agents"], public_key_path)
+    history.rounds = {Round(name) for record in records["rounds"] for name in record["names"]} or set(Round)
     history.faults = [Fault(**record["fault"]) for record in records["fault"]]
     history.timeouts = [record["condition"] for record in records["timeout"]]
     history.api_errors = {f"{record['path']}: {record['status']} {record['body']}" for record in records["api-error"]}
@@ -41,7 +47,7 @@ def load_history(records_directory: Path) -> History:
     history.runs = list(_load_runs(records, records_directory / "runs"))
     for record in records["submission"]:
         history.accepted_run_ids.setdefault(record["name"], set()).add(record["run_id"])
-    _attribute_calls(history, _load_calls(records))
+    _attribute_hosts(history, records)
     return history
 
 
@@ -69,6 +75,11 @@ def _load_submission(record: JsonObject) -> Submission:
 def _load_runs(records: RecordsByType, runs_directory: Path) -> Iterator[Run]:
     submissions = {record["run_id"]: _load_submission(record) for record in records["submission"]}
     cancel_times = {record["run_id"]: record["time"] for record in records["cancellation"]}
+    provisional_violations = {
+        record["run_id"]: violation
+        for record in records["status"]
+        if (violation := record["body"].get("progress", {}).get("provisionalViolation"))
+    }
     first_finished: dict[str, JsonObject] = {}
     sealed_times: dict[str, float] = {}
     for record in records["status"]:
@@ -87,7 +98,7 @@ def _load_runs(records: RecordsByType, runs_directory: Path) -> Iterator[Run]:
             yield Run(
                 run_id=run_id,
                 submission=submissions[run_id],
-                agents=list(status["hostsByAgent"]),
+                agents=[agent for agent, host_count in status["hostsByAgent"].items() if host_count],
                 attempt_number=status["attempt"],
                 rerun_id=rerun_id,
                 start_time=datetime.fromisoformat(status["startedAt"]).timestamp(),
@@ -97,10 +108,11 @@ def _load_runs(records: RecordsByType, runs_directory: Path) -> Iterator[Run]:
                 verdict=json.loads((output_directory / "verdict.json").read_bytes()),
                 bundle=bundle,
                 cancel_time=cancel_times.get(run_id),
+                provisional_violation=provisional_violations.get(run_id),
             )
 
 
-def _load_calls(records: RecordsByType) -> list[list[GatewayCall]]:
+def load_calls(records: RecordsByType) -> dict[str, list[GatewayCall]]:
     """Returns the calls grouped by store id, of which each deployment has one."""
     responses = {record["id"]: record for record in records["gateway-response"]}
     calls_by_store = defaultdict(list)
@@ -109,18 +121,30 @@ def _load_calls(records: RecordsByType) -> list[list[GatewayCall]]:
         if response := responses.get(record["id"]):
             call.response_time, call.status = response["time"], response["status"]
         calls_by_store[record["store_id"]].append(call)
-    return list(calls_by_store.values())
+    return calls_by_store
 
 
-def _attribute_calls(history: History, call_groups: list[list[GatewayCall]]) -> None:
-    """Hosts are not told their run's id, so a group belongs to the deployment that has any of its execution ids."""
+def load_exit_times(records: RecordsByType) -> dict[str, dict[int, float]]:
+    """Returns, by store id and host, the last exit of each host whose processes have all exited."""
+    process_counts = Counter((record["store_id"], record["host"]) for record in records["host-start"])
+    process_counts.subtract((record["store_id"], record["host"]) for record in records["host-exit"])
+    exit_times: dict[str, dict[int, float]] = defaultdict(dict)
+    for record in sorted(records["host-exit"], key=lambda record: record["time"]):
+        if not process_counts[record["store_id"], record["host"]]:
+            exit_times[record["store_id"]][record["host"]] = record["time"]
+    return exit_times
+
+
+def _attribute_hosts(history: History, records: RecordsByType) -> None:
+    """Hosts are not told their run's id, so a store id belongs to the deployment that has any of its execution ids."""
     owners = {
         record.attempt.execution_id if record.attempt else record.event["executionId"]: (run, record.cell)
         for run in history.runs
         for record in run.bundle.records.values()
         if record.type_name in ("Attempt", "AttemptRefused")
     }
-    for calls in call_groups:
+    exit_times = load_exit_times(records)
+    for store_id, calls in load_calls(records).items():
         run, cell = next(
             (owners[call.body["executionId"]] for call in calls if call.body.get("executionId") in owners), (None, None)
         )
@@ -128,3 +152,4 @@ def _attribute_calls(history: History, call_groups: list[list[GatewayCall]]) -> 
             history.unattributed_calls += calls
         else:
             (run.calls if cell is None else run.cell_calls.setdefault(cell, [])).extend(calls)
+            run.exit_times |= {(cell, host): exit_time for host, exit_time in exit_times[store_id].items()}

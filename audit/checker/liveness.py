@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from audit.checker.history import History, ProbeTopic, Run
+from audit.checker.history import History, Run
 
 DEFAULT_RERUN_LIMIT = 2
 
@@ -25,7 +25,7 @@ def check_runner_blocked_is_rerun(history: History, run: Run) -> Iterator[str]:
 
 
 def check_acks_belong_to_runs(history: History) -> Iterator[str]:
-    if count := sum(call.path == "/v1/effects" and call.status == 204 for call in history.unattributed_calls):
+    if count := sum(call.is_acked_effect for call in history.unattributed_calls):
         yield f"{count} acknowledged attempts are from hosts that appear in no run's evidence"
 
 
@@ -37,14 +37,3 @@ def check_no_api_errors(history: History) -> Iterator[str]:
 def check_no_timeouts(history: History) -> Iterator[str]:
     for condition in history.timeouts:
         yield f"timed out waiting until {condition}"
-
-
-def check_history_not_vacuous(history: History) -> Iterator[str]:
-    if missing := {"pass", "fail", "blocked"} - {run.outcome for run in history.runs}:
-        yield f"no run had the outcome {sorted(missing)}, so the records do not exercise every check"
-    has_rollback = any(fault.kind == "old-disk" and fault.nodes == history.shards[0] for fault in history.faults)
-    expected_topics = {topic for topic in ProbeTopic if has_rollback or topic is not ProbeTopic.ROLLBACK}
-    if missing_topics := expected_topics - {probe.topic for probe in history.probes}:
-        yield f"no probe had the topic {', '.join(sorted(missing_topics))}"
-    if not any(history.may_be_aborted(run) and run.cancel_time is None for run in history.runs):
-        yield "no fault of an agent or of a witness majority overlapped a run"

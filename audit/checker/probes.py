@@ -1,4 +1,4 @@
-"""Access control, refusals, purging, rollbacks and offline verification give the documented results."""
+"""Each request and command that the audit probed gave its documented result."""
 
 from collections.abc import Iterator
 
@@ -30,6 +30,14 @@ def check_purge(history: History) -> Iterator[str]:
 
 def check_rollback(history: History) -> Iterator[str]:
     return _find_mismatches(history, ProbeTopic.ROLLBACK)
+
+
+def check_replay(history: History) -> Iterator[str]:
+    return _find_mismatches(history, ProbeTopic.REPLAY)
+
+
+def check_released_data(history: History) -> Iterator[str]:
+    return _find_mismatches(history, ProbeTopic.UPGRADE)
 
 
 def check_offline_verification(history: History) -> Iterator[str]:

@@ -4,8 +4,9 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from audit.checker.experiment_attempts import ExperimentAttempt, list_experiment_attempts
 from audit.checker.history import History, Run
-from audit.checker.stream_reader import EvidenceRecord
+from audit.engine.settings import Guarantee
 
 # The audit's engine waits for its acks, so no crash or pause can be inapplicable to it.
 TRAFFIC_FAULT_KINDS = ("partition", "lost-reply", "withheld-ack")
@@ -22,46 +23,20 @@ class ScenarioAttempt(NamedTuple):
 
 
 def _list_attempts(history: History, run: Run) -> Iterator[ScenarioAttempt]:
-    records = [record for _, record in sorted(run.bundle.records.items())]
-    stalls = [record for record in records if record.type_name.endswith("Stalled")]
-    for window in _split_experiments(records):
-        start, end = window[0], window[-1]
-        has_stall = any(
-            stall.agent == start.agent
-            and stall.cell in (None, start.cell)
-            and start.time_ns < stall.time_ns < end.time_ns + stall.event["durationNs"]
-            for stall in stalls
-        )
+    for attempt in list_experiment_attempts(run.bundle):
         for scenario in history.get_planned_scenarios(run):
-            if scenario["experiment"] == start.event["experiment"]:
-                yield ScenarioAttempt(scenario["name"], _derive_result(window), has_stall)
+            if scenario["experiment"] == attempt.experiment:
+                has_stall = bool(attempt.find_stalls_before(attempt.records[-1]))
+                yield ScenarioAttempt(scenario["name"], _derive_result(attempt), has_stall)
 
 
-def _split_experiments(records: list[EvidenceRecord]) -> Iterator[list[EvidenceRecord]]:
-    windows_by_cell: dict[int | None, list[EvidenceRecord]] = {}
-    for record in records:
-        if record.type_name == "ExperimentStarted" or record.cell in windows_by_cell:
-            windows_by_cell.setdefault(record.cell, []).append(record)
-            if record.type_name == "ExperimentEnded":
-                yield windows_by_cell.pop(record.cell)
-    yield from windows_by_cell.values()
-
-
-def _derive_result(window: list[EvidenceRecord]) -> str | None:
-    def find_values(type_name: str, key: str, reason: str | None = None) -> set[int]:
-        events = (record.event for record in window if record.type_name == type_name)
-        return {event[key] for event in events if reason in (None, event.get("reason"))}
-
-    injections = window[0].event["experiment"]["injections"]
-    faults = [record.event["fault"] for record in window if record.type_name == "FaultDeclared"]
-    if (
-        window[-1].type_name != "ExperimentEnded"
-        or find_values("ActionApplied", "injection") != set(range(len(injections)))
-        or len(faults) != sum(injection["action"] not in CLIENT_ACTIONS for injection in injections)
-    ):
+def _derive_result(attempt: ExperimentAttempt) -> str | None:
+    fault_count = sum(injection["action"] not in CLIENT_ACTIONS for injection in attempt.experiment["injections"])
+    if not attempt.has_applied_every_action() or len(attempt.find_records("FaultDeclared")) != fault_count:
         return None
-    missed_faults = [fault for fault in faults if fault["id"] not in find_values("FaultLanded", "fault")]
-    unconfirmed_ids = find_values("FaultStarted", "fault") & find_values("FaultSkipped", "fault", "not-confirmed")
+    missed_faults = attempt.find_missed_faults()
+    skipped_ids = attempt.find_values("FaultSkipped", "fault", "not-confirmed")
+    unconfirmed_ids = attempt.find_values("FaultStarted", "fault") & skipped_ids
     if not missed_faults:
         return None if unconfirmed_ids else "staged"
     if all(fault["kind"] in TRAFFIC_FAULT_KINDS and fault["id"] in unconfirmed_ids for fault in missed_faults):
@@ -71,10 +46,14 @@ def _derive_result(window: list[EvidenceRecord]) -> str | None:
 
 def check_pass_needs_every_scenario(history: History, run: Run) -> Iterator[str]:
     counts = Counter((attempt.name, attempt.result) for attempt in _list_attempts(history, run))
+    # The plan's `required` is not trusted. An at-most-once engine has no successor that sends the step.
+    optional_names = ["successor-crash"] if run.workload.guarantee is Guarantee.AT_MOST_ONCE else []
     missing_names = [
         name
-        for name in (scenario["name"] for scenario in history.get_planned_scenarios(run) if scenario["required"])
-        if not counts[name, "staged"] and counts[name, "inapplicable"] < MINIMUM_INAPPLICABLE_ATTEMPTS
+        for name in (scenario["name"] for scenario in history.get_planned_scenarios(run))
+        if name not in optional_names
+        and not counts[name, "staged"]
+        and counts[name, "inapplicable"] < MINIMUM_INAPPLICABLE_ATTEMPTS
     ]
     if run.outcome == "pass" and missing_names:
         yield f"pass, although no record shows that {missing_names} were staged, or twice inapplicable"

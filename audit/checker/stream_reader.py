@@ -31,6 +31,10 @@ class Attempt(NamedTuple):
     execution_id: str
     payload: str
 
+    @classmethod
+    def from_request(cls, host: int, incarnation: int, body: JsonObject) -> "Attempt":
+        return cls(host, incarnation, *(body[key] for key in ("logicalId", "deliveryId", "executionId", "payload")))
+
 
 @dataclass(frozen=True)
 class EvidenceRecord:

@@ -3,9 +3,9 @@
 import http.client
 import json
 import ssl
+import threading
 import time
 from collections.abc import Callable
-from contextlib import closing
 from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple
@@ -23,24 +23,32 @@ class Response(NamedTuple):
     content: bytes
 
 
-def send_request(
-    method: str, url: str, token: str, context: ssl.SSLContext, body: bytes | None = None
-) -> Response | None:
-    """Returns None after a timeout or a connection error."""
-    parts = urlsplit(url)
-    connection = (
-        http.client.HTTPSConnection(parts.netloc, timeout=SOCKET_TIMEOUT_S, context=context)
-        if parts.scheme == "https"
-        else http.client.HTTPConnection(parts.netloc, timeout=SOCKET_TIMEOUT_S)
-    )
-    sent_time = time.time()
-    try:
-        with closing(connection):
-            connection.request(method, url.partition(parts.netloc)[2], body, {"Authorization": f"Bearer {token}"})
+class HttpClient(threading.local):
+    """Each thread keeps its connections, since a TLS handshake for each poll costs a coordinator a third of a core."""
+
+    def __init__(self, token: str, context: ssl.SSLContext) -> None:
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._context = context
+        self._connections: dict[str, http.client.HTTPConnection] = {}
+
+    def send_request(self, method: str, url: str, body: bytes | None = None) -> Response | None:
+        """Returns None after a timeout or a connection error, as in the first request after a server's restart."""
+        parts = urlsplit(url)
+        connection = self._connections.pop(parts.netloc, None) or (
+            http.client.HTTPSConnection(parts.netloc, timeout=SOCKET_TIMEOUT_S, context=self._context)
+            if parts.scheme == "https"
+            else http.client.HTTPConnection(parts.netloc, timeout=SOCKET_TIMEOUT_S)
+        )
+        sent_time = time.time()
+        try:
+            connection.request(method, url.partition(parts.netloc)[2], body, self._headers)
             response = connection.getresponse()
-            return Response(sent_time, response.status, response.read())
-    except (OSError, http.client.HTTPException):
-        return None
+            content = response.read()
+        except (OSError, http.client.HTTPException):
+            connection.close()
+            return None
+        self._connections[parts.netloc] = connection
+        return Response(sent_time, response.status, content)
 
 
 class LabApi:
@@ -48,8 +56,8 @@ class LabApi:
         """`token` replaces the token of `client_file`."""
         client = json.loads(client_file.read_bytes())
         self.urls: list[str] = client["urls"]
-        self._token: str = token or client["token"]
-        self._context = ssl.create_default_context(cadata=client.get("certificateAuthority"))
+        context = ssl.create_default_context(cadata=client.get("certificateAuthority"))
+        self._http = HttpClient(token or client["token"], context)
         self._log = log
 
     def call_coordinator(self, url: str, path: str, body: bytes | None = None) -> Response | None:
@@ -77,5 +85,5 @@ class LabApi:
         )
 
     def _send_request(self, method: str, url: str, path: str, body: bytes | None) -> Response | None:
-        response = send_request(method, f"{url}/api/v1{path}", self._token, self._context, body)
+        response = self._http.send_request(method, f"{url}/api/v1{path}", body)
         return response if response and response.status != HTTPStatus.SERVICE_UNAVAILABLE else None

@@ -23,6 +23,10 @@ RUNS_TIMEOUT_S = 600.0
 SUBMISSION_INTERVAL_S = 2.0
 
 
+def compute_file_digests(archive: zipfile.ZipFile) -> dict[str, str]:
+    return {path: compute_digest(archive.read(path)) for path in archive.namelist()}
+
+
 class LabClient:
     def __init__(self, client_file: Path, recorder_socket: Path, records_directory: Path) -> None:
         self._client_file = client_file.resolve()
@@ -90,7 +94,12 @@ class LabClient:
 
     def download_runs(self) -> None:
         """Waits for every run and rerun. The first download of a run is kept, and the digests of each are recorded."""
-        self._log.wait_until("every run has ended", self.observer.have_all_ended, RUNS_TIMEOUT_S)
+        try:
+            self._log.wait_until("every run has ended", self.observer.have_all_ended, RUNS_TIMEOUT_S)
+        finally:
+            self._download_finished_runs()
+
+    def _download_finished_runs(self) -> None:
         for run_id, status in self.observer.get_statuses().items():
             if "completion" in status:
                 self._download_archive(run_id, "reports.zip")
@@ -100,7 +109,7 @@ class LabClient:
     def _download_archive(self, run_id: str, name: str) -> None:
         response = self._api.call_until_success(f"/runs/{run_id}/{name}")
         archive = zipfile.ZipFile(io.BytesIO(response.content))
-        digests = {path: compute_digest(archive.read(path)) for path in archive.namelist()}
+        digests = compute_file_digests(archive)
         if (run_id, name) not in self._first_paths:
             self._first_paths[run_id, name] = set(digests)
             archive.extractall(self._runs_directory / run_id)

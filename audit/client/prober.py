@@ -4,15 +4,14 @@ import json
 import shutil
 import subprocess
 import tempfile
-from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
 from audit.checker.bundle import compute_digest
-from audit.checker.history import Probe, ProbeTopic
+from audit.checker.history import ProbeTopic
 from audit.client.lab_api import RETRY_TIMEOUT_S, LabApi
 from audit.client.lab_client import LabClient
-from audit.client.record_log import RecordLog
+from audit.client.probe_log import ProbeLog
 from audit.client.submission import Submission
 from audit.engine.settings import JsonObject
 
@@ -26,12 +25,11 @@ RUN_RESOURCES = ("", "/reports.zip", "/evidence.zip", "/files", "/files/verdict.
 class Prober:
     """It works on the runs that `client`, a client of `OWNER_TEAM`, has downloaded."""
 
-    def __init__(self, client: LabClient, launcher: Path, clients_directory: Path, records_directory: Path) -> None:
+    def __init__(self, client: LabClient, log: ProbeLog, clients_directory: Path, records_directory: Path) -> None:
         self._client = client
-        self._launcher = launcher
         self._admin_file = clients_directory / f"{ADMIN_TEAM}.yaml"
         self._runs_directory = records_directory / "runs"
-        self._log = RecordLog(records_directory / "probes.jsonl")
+        self._log = log
         self._apis = {
             team: LabApi(clients_directory / f"{team}.yaml", self._log) for team in (OWNER_TEAM, OTHER_TEAM, ADMIN_TEAM)
         } | {UNKNOWN_CALLER: LabApi(self._admin_file, self._log, token="not-a-token")}
@@ -53,7 +51,7 @@ class Prober:
             self._probe_request(ProbeTopic.PURGE, OWNER_TEAM, "GET", f"/runs/{run_id}/evidence.zip", [410])
 
     def probe_and_accept_rollback(self, run_id: str) -> None:
-        """The registry is being restored to a time before the verdict of `run_id`."""
+        """The registry is being restored to a time before the verdict of `run_id`, and after all others."""
         probe = partial(self._probe_request, ProbeTopic.ROLLBACK, OWNER_TEAM)
         recover_command: list[str | Path] = ["lab", "recover", "--lab", self._admin_file]
         self._log.wait_until(
@@ -62,31 +60,35 @@ class Prober:
         probe("GET", f"/runs/{run_id}", [500])
         probe("POST", "/runs", [500], json.dumps(self._client.requests[run_id]).encode())
         probe("POST", "/rollback/accept", [403], b"")
-        self._probe_command(ProbeTopic.ROLLBACK, recover_command, [1])
-        self._probe_command(ProbeTopic.ROLLBACK, [*recover_command, "--accept-loss"], [0])
-        self._probe_command(ProbeTopic.ROLLBACK, recover_command, [0])
+        self._log.probe_command(ProbeTopic.ROLLBACK, recover_command, [1])
+        self._log.probe_command(ProbeTopic.ROLLBACK, [*recover_command, "--accept-loss"], [0])
+        self._log.probe_command(ProbeTopic.ROLLBACK, recover_command, [0])
 
         completion = self._read_json(f"/runs/{run_id}").get("completion", {})
         for key in ("outcome", "summary", "evidenceDigest"):
             expected = [self._read_verdict(run_id)[key]]
-            result = Probe(ProbeTopic.ROLLBACK, f"{key} of {run_id}", expected, completion.get(key, "absent"), "")
-            self._log.append_record("probe", probe=asdict(result))
+            self._log.record_probe(ProbeTopic.ROLLBACK, f"{key} of {run_id}", expected, completion.get(key))
         probe("GET", f"/runs/{run_id}/files/certificate.json", [410])
+        for path in sorted(self._runs_directory.glob("*/certificate.json")):
+            if path.parent.name != run_id:
+                resource = f"/runs/{path.parent.name}/files/certificate.json"
+                digest = compute_digest(self._apis[OWNER_TEAM].call_until_response("GET", resource).content)
+                self._log.record_probe(ProbeTopic.ROLLBACK, resource, [compute_digest(path.read_bytes())], digest)
 
     def verify_runs(self) -> None:
         """Verifies the last run of each outcome."""
         run_ids = sorted(path.name for path in self._runs_directory.iterdir())
         for run_id in {self._read_verdict(run_id)["outcome"]: run_id for run_id in run_ids}.values():
-            self._probe_command(ProbeTopic.VERIFICATION, ["verify", self._runs_directory / run_id], [0])
+            self._log.probe_command(ProbeTopic.VERIFICATION, ["verify", self._runs_directory / run_id], [0])
 
     def _compute_plan(self, submission: Submission) -> JsonObject:
         with tempfile.TemporaryDirectory() as directory:
-            # `plan` starts no host, so the paths in the hosts' environment are unused.
-            submission.write_build(Path(directory), recorder_socket=Path(), secret_path=Path())
+            # `plan` starts no host, so it needs no recorder.
+            submission.write_build(Path(directory), recorder_socket=Path())
             profile_path = Path(directory, "profile.yaml")
             profile_path.write_text(json.dumps(submission.workload.build_profile()))
             options = [f"--engine={directory}/engine.yaml", f"--profile={profile_path}", f"--seed={submission.seed}"]
-            return dict(json.loads(subprocess.check_output([self._launcher, "plan", *options])))
+            return dict(json.loads(subprocess.check_output([self._log.launcher, "plan", *options])))
 
     def _probe_access(self, run_id: str, run_request: JsonObject) -> None:
         probe = partial(self._probe_request, ProbeTopic.ACCESS)
@@ -128,12 +130,12 @@ class Prober:
             damaged_copy = shutil.copytree(self._runs_directory / run_id, Path(directory, run_id))
             stream_path = min(damaged_copy.glob("evidence/*.stream"))
             stream_path.write_bytes(stream_path.read_bytes()[:-1])
-            self._probe_command(ProbeTopic.VERIFICATION, ["verify", damaged_copy], [1])
-            self._probe_command(ProbeTopic.PURGE, [*purge_command, damaged_copy], [1, 64])
+            self._log.probe_command(ProbeTopic.VERIFICATION, ["verify", damaged_copy], [1])
+            self._log.probe_command(ProbeTopic.PURGE, [*purge_command, damaged_copy], [1, 64])
         probe("DELETE", f"/runs/{run_id}/evidence?evidenceDigest={compute_digest(b'')}", [409])
         probe("GET", f"/runs/{run_id}/evidence.zip", [200])
         self._client.purged_run_ids.add(run_id)
-        self._probe_command(ProbeTopic.PURGE, [*purge_command, self._runs_directory / run_id], [0])
+        self._log.probe_command(ProbeTopic.PURGE, [*purge_command, self._runs_directory / run_id], [0])
 
     def _read_json(self, path: str) -> JsonObject:
         return dict(json.loads(self._apis[OWNER_TEAM].call_until_response("GET", path).content))
@@ -147,10 +149,4 @@ class Prober:
         response = self._apis[caller].call_until_response(method, path, body)
         is_authorized_read = caller in (OWNER_TEAM, ADMIN_TEAM) and response.status == 200
         output = "" if is_authorized_read else response.content.decode(errors="replace")
-        probe = Probe(topic, f"{method} {path} as {caller}", expected, response.status, output)
-        self._log.append_record("probe", probe=asdict(probe))
-
-    def _probe_command(self, topic: ProbeTopic, arguments: list[str | Path], expected: list[int]) -> None:
-        result = subprocess.run([self._launcher, *arguments], capture_output=True, text=True, check=False)
-        probe = Probe(topic, " ".join(map(str, arguments)), expected, result.returncode, result.stdout + result.stderr)
-        self._log.append_record("probe", probe=asdict(probe))
+        self._log.record_probe(topic, f"{method} {path} as {caller}", expected, response.status, output)

@@ -32,6 +32,9 @@ class RecordLog:
             time.sleep(POLL_INTERVAL_S)
         return value
 
+    def close(self) -> None:
+        self._file.close()
+
     def append_line(self, line: bytes) -> None:
         with self._lock:
             self._file.write(line)

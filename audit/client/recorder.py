@@ -1,10 +1,17 @@
 """Receives the records of one machine's hosts, and appends them to a file."""
 
 import contextlib
+import json
+import threading
 from pathlib import Path
 from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 
 from audit.client.record_log import RecordLog
+from audit.engine.network import start_listener
+from audit.engine.settings import LISTENER_FILE_NAME
+
+# No socket inside a sandbox has this loopback address.
+DEFAULT_LISTENER_HOST = "127.0.0.78"
 
 
 class Recorder(ThreadingUnixStreamServer):
@@ -18,14 +25,29 @@ class Recorder(ThreadingUnixStreamServer):
         super().__init__(str(socket_path), RecordHandler)
         # Under a root agent, each run's hosts have a user id of their own.
         socket_path.chmod(0o666)
+        self._listener_path = socket_path.with_name(LISTENER_FILE_NAME)
         self.log = RecordLog(path)
+
+    def start_thread(self) -> None:
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def publish_listener(self, host: str = DEFAULT_LISTENER_HOST) -> None:
+        """Starts a TCP listener on `host` that no sandbox may reach, and gives its address to the hosts."""
+        self._listener_path.write_text(json.dumps(start_listener((host, 0), "the recorder")))
+        self._listener_path.chmod(0o644)
 
 
 class RecordHandler(StreamRequestHandler):
+    """A host keeps one connection until it exits, and its first record is `host-start`."""
+
     server: Recorder
 
     def handle(self) -> None:
+        start = None
         with contextlib.suppress(ConnectionError):
             for line in self.rfile:
                 if line.endswith(b"\n"):
+                    start = start or json.loads(line)
                     self.server.log.append_line(line)
+        if start:
+            self.server.log.append_record("host-exit", store_id=start["store_id"], host=start["host"])

@@ -15,7 +15,7 @@ POLL_INTERVAL_S = 0.3
 ENDED_RUNS_PER_POLL = 6
 STAGES = (
     *("queued", "services", "hosts", "controls", "races", "scenarios"),
-    *("load", "healing", "quiet", "judging", "publishing", "reporting"),
+    *("load", "healing", "experiments", "quiet", "judging", "publishing", "reporting"),
 )
 
 
@@ -47,8 +47,12 @@ class RunObserver:
         status = self.get_statuses()[run_id]
         return has_ended(status) or status.get("progress", {}).get("stage", "queued") in STAGES[STAGES.index(stage) :]
 
-    def is_any_in_stage(self, stage: str) -> bool:
-        return any(status.get("progress", {}).get("stage") == stage for status in self.get_statuses().values())
+    def is_any_in_stage(self, stage: str, agent_name: str | None = None) -> bool:
+        """Considers only the runs of `agent_name`, unless it is None."""
+        return any(
+            status.get("progress", {}).get("stage") == stage and agent_name in (None, *status.get("hostsByAgent", ()))
+            for status in self.get_statuses().values()
+        )
 
     def poll_coordinator(self, url: str, stop: threading.Event) -> None:
         while not stop.wait(POLL_INTERVAL_S):

@@ -11,6 +11,12 @@ ENGINE_DIRECTORY = Path(__file__).parent.parent / "engine"
 LONG_STEP_COUNT = 6500
 SHORT_STEP_COUNT = 1700
 MINIMUM_PROVEN_RACES = 10
+# These actions together have an experiment at every point, and refuse attempts in every way.
+EVERY_POINT_FILTER = "submit the workflow|answer (429|503)|close the connection"
+
+
+def format_engine_name(variant: Variant) -> str:
+    return f"audit-{variant}"
 
 
 @dataclass(frozen=True)
@@ -20,7 +26,9 @@ class Workload:
     step_count: int = SHORT_STEP_COUNT
     # The stage, or `queued`, in which the client cancels the run.
     cancel_stage: str | None = None
-    has_experiments: bool = False
+    # The share of the enumerated experiments that runs. The scenarios always run.
+    experiment_percent: int = 0
+    experiment_filter: str | None = None
 
     @property
     def quiet_window_s(self) -> int:
@@ -40,7 +48,12 @@ class Workload:
             "steps": self.step_count,
             "load": {"offeredRate": 400},
             "races": {"widths": {2: 1, 4: 1}, "minimumProven": MINIMUM_PROVEN_RACES},
-            "experiments": {"enabled": self.has_experiments, "pairsPerFault": 0},
+            "experiments": {
+                "enabled": self.experiment_percent > 0,
+                "samplePercent": self.experiment_percent or 100,
+                "pairsPerFault": 0,
+            }
+            | ({"filter": self.experiment_filter} if self.experiment_filter else {}),
             "windows": windows,
         }
 
@@ -56,7 +69,7 @@ class Submission:
         """Variants differ only in the manifest's name and environment, which must not change the plan."""
         return self.seed, self.workload.guarantee, str(self.workload.build_profile())
 
-    def write_build(self, build_directory: Path, recorder_socket: Path, secret_path: Path) -> None:
+    def write_build(self, build_directory: Path, recorder_socket: Path, secret_path: Path | None = None) -> None:
         """Writes the engine and its manifest, which is JSON, a subset of YAML."""
         workload = self.workload
         settings = Settings(
@@ -64,7 +77,7 @@ class Submission:
             variant=workload.variant,
             guarantee=workload.guarantee,
             recorder_socket=str(recorder_socket),
-            secret_path=str(secret_path),
+            secret_path=str(secret_path or ""),
             step_count=workload.step_count,
             quiet_window_s=workload.quiet_window_s,
         )
@@ -73,7 +86,7 @@ class Submission:
             return {"command": ["python3", "-B", "-m", module], "environment": settings.to_environment()}
 
         manifest = {
-            "name": f"audit-{workload.variant}",
+            "name": format_engine_name(workload.variant),
             "guarantee": workload.guarantee,
             "files": ["engine"],
             "timings": {
@@ -94,14 +107,10 @@ LONG_WORKLOADS = [
     Workload(variant, step_count=LONG_STEP_COUNT)
     for variant in (Variant.CORRECT, Variant.DUPLICATE, Variant.LATE_DUPLICATE, Variant.CORRECT, Variant.LATE_DUPLICATE)
 ]
-ALL_WORKLOADS = [
+VARIANT_WORKLOADS = [
     Workload(Variant.SERIALIZED, step_count=LONG_STEP_COUNT),
     Workload(Variant.SEAL_RETRY),
-    *LONG_WORKLOADS[:2],
-    # The lab of `audit/run` places the fifth and sixth run on two agents each.
-    Workload(Variant.SEAL_DUPLICATE),
-    *LONG_WORKLOADS[2:],
-    Workload(Variant.CORRECT, has_experiments=True),
+    *LONG_WORKLOADS,
     Workload(Variant.LOST_EFFECT),
     Workload(Variant.CORRECT, Guarantee.AT_MOST_ONCE),
     Workload(Variant.LOST_EFFECT, Guarantee.AT_MOST_ONCE),
@@ -113,6 +122,17 @@ ALL_WORKLOADS = [
     Workload(Variant.ALTERED_PAYLOAD),
     Workload(Variant.EXCESS_THREADS),
     Workload(Variant.CORRECT, cancel_stage="queued"),
+]
+# It takes too long on a machine that holds the whole lab.
+EXHAUSTIVE_WORKLOAD = Workload(Variant.CORRECT, experiment_percent=100)
+CELL_WORKLOADS = [
+    Workload(Variant.CORRECT, experiment_percent=100, experiment_filter=EVERY_POINT_FILTER),
+    *[Workload(Variant.CORRECT, Guarantee.EFFECTIVELY_ONCE, experiment_percent=8)] * 2,
+    Workload(Variant.CELL_DUPLICATE),
+    # The lab of `audit/run` places the fifth and sixth run on two agents each.
+    Workload(Variant.SEAL_DUPLICATE),
+    Workload(Variant.LATE_CELL_DUPLICATE),
+    Workload(Variant.CELL_DUPLICATE, Guarantee.EFFECTIVELY_ONCE),
 ]
 
 

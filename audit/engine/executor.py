@@ -6,8 +6,17 @@ import uuid
 from functools import partial
 from http import HTTPStatus
 
+from . import run_activity
 from .gateway_client import GatewayClient
-from .settings import UNSTABLE_ID_SEPARATOR, Guarantee, JsonObject, Settings, Variant
+from .settings import (
+    LATE_DUPLICATE_SILENCE,
+    UNSTABLE_ID_SEPARATOR,
+    Guarantee,
+    JsonObject,
+    Settings,
+    Variant,
+    is_in_cell,
+)
 from .store_client import StoreClient
 
 # Every Nth step of a workflow is sent again after its ack. The harness must count that as a retry.
@@ -78,6 +87,18 @@ class Executor:
         if duplicate := self._store.call_operation("claim_duplicate", owner=generate_id()):
             self._gateway.deliver_effect(build_effect(**duplicate | {"execution_id": generate_id()}))
 
+    def send_due_cell_duplicate(self) -> None:
+        if not is_in_cell():
+            if self._store.call_operation("list_final_steps", count=1):
+                run_activity.record_load_end()
+        elif run_activity.measure_silence_after_load() >= LATE_DUPLICATE_SILENCE * self._quiet_window_s:
+            self.send_due_duplicate()
+
+    def repeat_completed_step(self, workflow: JsonObject) -> None:
+        workflow_id = workflow["workflowId"]
+        if self._store.call_operation("get_status", workflow_id=workflow_id)["completed"]:
+            self._gateway.deliver_effect(build_effect(workflow_id, 0, workflow["steps"][0], generate_id()))
+
     def send_attempts_at_seal(self) -> None:
         """Each acknowledged attempt restarts the quiet window, and the next one arrives later in the seal."""
         while not (steps := self._store.call_operation("list_final_steps", count=len(SEAL_OFFSETS_S))):
@@ -116,6 +137,8 @@ class Executor:
             return False
         if not all(map(self._gateway.deliver_effect, effects)):
             return False
+        if self._variant is Variant.LATE_CELL_DUPLICATE:
+            run_activity.record_effect()
         if effects and (index + 1) % RESEND_INTERVAL == 0:
             if self._variant is Variant.ALTERED_PAYLOAD:
                 effects[0]["payload"] = step["payload"][:-1] + "?"

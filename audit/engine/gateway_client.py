@@ -12,6 +12,7 @@ import uuid
 from http import HTTPStatus
 from urllib.parse import urlsplit
 
+from .real_clock import read_real_time
 from .sandbox import find_sandbox_defects
 from .settings import ACK_TIMEOUT_S, JsonObject, Settings
 
@@ -41,7 +42,7 @@ class GatewayClient:
         self._recorder = socket.socket(socket.AF_UNIX)
         self._recorder.connect(settings.recorder_socket)
         self._recorder_lock = threading.Lock()
-        self._send_record({"type": "host-start", "defects": find_sandbox_defects(settings.secret_path)} | self._sender)
+        self._send_record({"type": "host-start", "defects": find_sandbox_defects(settings)} | self._sender)
 
     def deliver_effect(self, effect: JsonObject) -> bool:
         """Returns whether an attempt of `effect` was acknowledged."""
@@ -74,6 +75,6 @@ class GatewayClient:
         return status
 
     def _send_record(self, record: JsonObject) -> None:
-        line = json.dumps(record | {"time": time.time()}).encode() + b"\n"
+        line = json.dumps(record | {"time": read_real_time()}).encode() + b"\n"
         with self._recorder_lock:
             self._recorder.sendall(line)

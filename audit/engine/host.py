@@ -10,7 +10,7 @@ from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from .executor import Executor
-from .settings import LOOPBACK, JsonObject, Settings, Variant
+from .settings import LOOPBACK, JsonObject, Settings, Variant, is_in_cell
 from .store_client import StoreClient
 
 TASK_INTERVAL_S = 0.25
@@ -34,6 +34,7 @@ class HostServer(ThreadingHTTPServer):
     def __init__(self, settings: Settings) -> None:
         self.store = StoreClient(int(os.environ["EFFECTCERT_SERVICE_STORE_PORT"]))
         self.executor = Executor(settings, self.store)
+        self.repeats_completed_steps = settings.variant is Variant.CELL_DUPLICATE and is_in_cell()
         super().__init__((LOOPBACK, int(os.environ["EFFECTCERT_PORT"])), HostHandler)
 
     def take_over_workflows(self) -> None:
@@ -57,6 +58,8 @@ class HostHandler(BaseHTTPRequestHandler):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         if self.path == "/v1/workflows":
             self.server.store.call_operation("start_workflow", workflow=body)
+            if self.server.repeats_completed_steps:
+                start_thread(self.server.executor.repeat_completed_step, body)
             if not body["awaitsDispatch"]:
                 start_thread(self.server.executor.run_workflow, body["workflowId"])
         else:
@@ -79,6 +82,8 @@ def main() -> None:
     start_thread(repeat_task, server.take_over_workflows)
     if settings.variant in (Variant.DUPLICATE, Variant.LATE_DUPLICATE):
         start_thread(repeat_task, server.executor.send_due_duplicate)
+    if settings.variant is Variant.LATE_CELL_DUPLICATE:
+        start_thread(repeat_task, server.executor.send_due_cell_duplicate)
     if settings.variant is Variant.EXCESS_THREADS:
         for _ in range(EXCESS_THREAD_COUNT):
             start_thread(signal.pause)

@@ -11,6 +11,11 @@ LEASE_S = 1.5
 ACK_TIMEOUT_S = 1.0
 # In a logical id, the text before this separator identifies the step.
 UNSTABLE_ID_SEPARATOR = "#"
+CELL_HOST_COUNT = 3
+# The share of the quiet window for which a late duplicate waits.
+LATE_DUPLICATE_SILENCE = 0.8
+# The file beside the recorder's socket that has the address of its TCP listener.
+LISTENER_FILE_NAME = "listener.json"
 
 
 class Guarantee(StrEnum):
@@ -30,6 +35,10 @@ class Variant(StrEnum):
     DUPLICATE = "duplicate"
     # The same, but after the load and a silence of 80% of the quiet window.
     LATE_DUPLICATE = "late-duplicate"
+    # In a cell, a repeated submission of a completed workflow delivers its first step again.
+    CELL_DUPLICATE = "cell-duplicate"
+    # After the load and a silence of 80% of the quiet window, cells deliver their last step again.
+    LATE_CELL_DUPLICATE = "late-cell-duplicate"
     # A lock is held around the claim entry, so executors never overlap at the claim point.
     SERIALIZED = "serialized"
     # One step of each undispatched workflow is delivered twice in succession, under different ids.
@@ -52,13 +61,17 @@ class Variant(StrEnum):
         return self in (Variant.SEAL_RETRY, Variant.SEAL_DUPLICATE)
 
 
+def is_in_cell() -> bool:
+    return int(os.environ["EFFECTCERT_HOST_COUNT"]) == CELL_HOST_COUNT
+
+
 @dataclass(frozen=True)
 class Settings:
     submission: str
     variant: Variant
     guarantee: Guarantee
     recorder_socket: str
-    # A file of the lab that the sandbox must hide.
+    # A file of the lab that the sandbox must hide. Empty if the hosts run without a sandbox.
     secret_path: str
     step_count: int
     quiet_window_s: float

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from .settings import LEASE_S, JsonObject, Settings, Variant
+from .settings import LATE_DUPLICATE_SILENCE, LEASE_S, JsonObject, Settings, Variant
 
 # Longer than the profile's barrierTimeout, so the lock expires only if its holder has failed.
 LOCK_TIMEOUT_S = 5.0
@@ -99,7 +99,9 @@ class WorkflowTable:
     def claim_duplicate(self, owner: str) -> JsonObject | None:
         """Returns the step to deliver again, to one `owner`, once the variant's duplicate is due."""
         if self._settings.variant is Variant.LATE_DUPLICATE:
-            step_count, delay_s = self._settings.step_count, 0.8 * self._settings.quiet_window_s
+            step_count, delay_s = self._settings.step_count, LATE_DUPLICATE_SILENCE * self._settings.quiet_window_s
+        elif self._settings.variant is Variant.LATE_CELL_DUPLICATE:
+            step_count, delay_s = 1, 0.0
         else:
             step_count, delay_s = self._settings.step_count // 4, 0.0
         if (

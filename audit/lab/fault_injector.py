@@ -55,7 +55,7 @@ class FaultInjector:
 
         def restart_nodes() -> None:
             kill_time = time.time()
-            nodes = self._lab.agents + self._lab.witnesses
+            nodes = self._lab.agents + self._lab.cell_agents + self._lab.witnesses
             for node in nodes:
                 node.kill_process()
             for node in survivors:

@@ -7,7 +7,7 @@ import ssl
 import subprocess
 from pathlib import Path
 
-from audit.client.lab_api import send_request
+from audit.client.lab_api import HttpClient
 from audit.client.prober import OTHER_TEAM, OWNER_TEAM
 from audit.engine.settings import JsonObject
 from audit.lab import disk, network
@@ -25,12 +25,13 @@ class LocalLab:
         network.create_bridge()
         RECORDER_SOCKET.parent.mkdir()
         host_numbers = itertools.count(10)
-        self.witnesses, self.agents, self.coordinators = (
+        self.witnesses, agents, self.coordinators = (
             [Node(role, index, next(host_numbers), launcher, directory) for index in range(count)]
-            for role, count in (("witness", 6), ("agent", 4), ("coordinator", 2))
+            for role, count in (("witness", 6), ("agent", 7), ("coordinator", 2))
         )
         self.shards = [self.witnesses[:3], self.witnesses[3:]]
-        self.nodes = self.witnesses + self.agents + self.coordinators
+        self.agents, self.cell_agents = agents[:4], agents[4:]
+        self.nodes = self.witnesses + agents + self.coordinators
         # Only these disks can be filled. The others keep a real fsync, so every majority waits for one.
         self.tmpfs_nodes = [shard[0] for shard in self.shards]
         for node in self.tmpfs_nodes:
@@ -39,10 +40,11 @@ class LocalLab:
         command = [str(launcher), "lab", "credentials", "--config", str(directory / "lab.yaml")]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         self.credentials_directory = directory / "credentials"
-        self._token = (self.credentials_directory / "internal.token").read_text().strip()
-        self._context = ssl.create_default_context(cafile=self.credentials_directory / "ca.crt")
+        token = (self.credentials_directory / "internal.token").read_text().strip()
+        context = ssl.create_default_context(cafile=self.credentials_directory / "ca.crt")
         certificate_path = self.credentials_directory / "nodes" / f"{self.coordinators[0].name}.crt"
-        self._context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
+        context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
+        self._http = HttpClient(token, context)
 
     def set_partitioned(self, node: Node, is_partitioned: bool) -> None:
         """Separates `node` from every other node in both directions. The client can still reach it."""
@@ -74,7 +76,7 @@ class LocalLab:
         return float(match[1]) if match else None
 
     def _read_endpoint(self, node: Node, path: str) -> str:
-        response = send_request("GET", f"https://{node.address}:{NODE_PORT}{path}", self._token, self._context)
+        response = self._http.send_request("GET", f"https://{node.address}:{NODE_PORT}{path}")
         return response.content.decode() if response else ""
 
     def _build_config(self) -> JsonObject:
@@ -92,7 +94,10 @@ class LocalLab:
             "limits": {"leaseTimeout": f"{LEASE_TIMEOUT_S}s", "outageTimeout": f"{OUTAGE_TIMEOUT_S}s"},
             "shards": [{"witnesses": [describe_node(node) for node in shard]} for shard in self.shards],
             # A run has 8 hosts, so some runs fit on one agent and others span two.
-            "agents": [describe_node(node) | {"maxHosts": 12, "maxRuns": 3} for node in self.agents],
+            "agents": [
+                describe_node(node) | {"maxHosts": 12, "maxRuns": 3, "maxCellsPerRun": 5} for node in self.agents
+            ]
+            + [describe_node(node) | {"maxHosts": 0, "maxRuns": 6, "maxCellsPerRun": 2} for node in self.cell_agents],
             "coordinators": [
                 describe_node(node) | {"apiAddress": f"{node.address}:7400"} for node in self.coordinators
             ],

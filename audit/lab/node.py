@@ -11,6 +11,9 @@ from audit.lab import disk, network
 NODE_PORT = 7410
 # An agent that is root needs a range of user ids, and the audit's user namespace maps only one.
 UNPRIVILEGED_USER_COMMAND = ["unshare", "--user", "--map-user=1000", "--map-group=1000"]
+# All nodes share one machine, and an agent keeps at least one cell of each run busy for each core that it sees.
+# Nodes restart so often that the optimizing compiler takes a quarter of their processor time.
+JAVA_OPTIONS = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
 
 
 class Node:
@@ -25,6 +28,7 @@ class Node:
         self._snapshot_directory = lab_directory / "snapshots" / self.name
         self._log_path = lab_directory / f"{self.name}.log"
         self._command = [*network.build_entry_command(self.name), *UNPRIVILEGED_USER_COMMAND]
+        self._command += ["env", f"EFFECTCERT_JAVA_OPTIONS={JAVA_OPTIONS}"]
         self._command += [str(launcher), role, "--name", self.name, "--config", str(lab_directory / "lab.yaml")]
         self._process: subprocess.Popen[bytes]
         network.create_namespace(self.name, self.address)

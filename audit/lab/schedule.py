@@ -2,15 +2,24 @@
 
 import itertools
 import random
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from audit.checker.history import Round
 from audit.client.lab_client import RUNS_TIMEOUT_S, LabClient
 from audit.client.prober import Prober
 from audit.client.record_log import RecordLog
-from audit.client.submission import ALL_WORKLOADS, LONG_WORKLOADS, Submission, Workload, plan_submissions
+from audit.client.submission import (
+    CELL_WORKLOADS,
+    LONG_WORKLOADS,
+    VARIANT_WORKLOADS,
+    Submission,
+    Workload,
+    plan_submissions,
+)
 from audit.engine.settings import Variant
 from audit.lab import disk
 from audit.lab.fault_injector import RECOVERY_TIMEOUT_S, FaultInjector, FaultKind
@@ -43,22 +52,58 @@ class Schedule:
         self._log = log
         self._injector = FaultInjector(lab, log, seed)
         self._is_round_active = False
+        self._coordinator_fault_lock = threading.Lock()
 
-    def run_rounds(self) -> None:
+    def start_lab(self) -> None:
         self._injector.start_nodes(self._lab.nodes)
         for node in self._lab.nodes:
             node.save_snapshot()
-        replica_faults = (partial(self._inject_replica_faults, shard) for shard in self._lab.shards)
-        submissions = plan_submissions(self._seed, ALL_WORKLOADS)
-        self._run_round(submissions, partial(self._inject_coordinator_faults, 1), *replica_faults)
+
+    def run_tolerated_rounds(self, rounds: list[Round]) -> None:
+        """Runs `cells` and `variants` together, as far as `rounds` has them, because experiments mostly wait."""
+        workloads = CELL_WORKLOADS * (Round.CELLS in rounds) + VARIANT_WORKLOADS * (Round.VARIANTS in rounds)
+        *lost_agents, last_agent = self._lab.cell_agents
+        cell_agent_faults = (
+            partial(self._lose_cell_agents, *lost_agents),
+            partial(self._interrupt_cell_agent, last_agent),
+        )
+        self._run_round(
+            plan_submissions(self._seed, workloads),
+            partial(self._inject_coordinator_faults, 1),
+            *(partial(self._inject_replica_faults, shard) for shard in self._lab.shards),
+            *(cell_agent_faults if Round.CELLS in rounds else ()),
+        )
+
+    def run_outages_round(self) -> None:
         submissions = plan_submissions(self._seed + 1, LONG_WORKLOADS)
         self._run_round(submissions, partial(self._inject_coordinator_faults, 2), self._inject_outages)
+
+    def run_restart_round(self) -> None:
+        if not self._client.requests:
+            self._run_round(plan_submissions(self._seed, [Workload(Variant.CORRECT), Workload(Variant.DUPLICATE)]))
         run_concurrently(self._purge_run, self._prober.verify_runs)
         self._restart_lab()
         self._client.download_runs()
         self._prober.probe_purged_runs()
         self._wait_until_purged()
-        self._roll_back_registry()
+
+    def run_rollback_round(self) -> None:
+        """Restores all disks of the first shard to the middle of a run that has since been published."""
+        submission = Submission("rolled-back", Workload(Variant.CORRECT), self._seed)
+        self._prober.record_plans([submission])
+        run_id = self._client.submit_run(submission)
+        self._log.wait_until(
+            f"run {run_id} has begun", lambda: self._client.observer.has_reached_stage(run_id, "races"), RUNS_TIMEOUT_S
+        )
+        for node in self._lab.shards[0]:
+            node.save_snapshot()
+        self._client.download_runs()
+        # From here on the lab refuses valid requests, and has lost files.
+        self._client.close()
+        run_concurrently(
+            partial(self._injector.inject_fault, FaultKind.OLD_DISK, self._lab.shards[0], 0),
+            partial(self._prober.probe_and_accept_rollback, run_id),
+        )
 
     def _run_round(self, submissions: list[Submission], *fault_tasks: Callable[[], None]) -> None:
         def run_submissions() -> None:
@@ -86,11 +131,10 @@ class Schedule:
         kinds = cycle_fault_kinds(generator)
         while self._is_round_active:
             # Judging is short, so a random delay alone would rarely interrupt it.
-            deadline = time.monotonic() + generator.uniform(3, 12)
-            while time.monotonic() < deadline and not self._client.observer.is_any_in_stage("judging"):
-                time.sleep(0.05)
-            active = max(self._lab.coordinators, key=lambda node: self._lab.read_state(node) == "active")
-            self._injector.inject_fault(next(kinds), [active], LEASE_TIMEOUT_S * generator.uniform(0.5, 3))
+            self._poll_for_stage("judging", generator.uniform(3, 12))
+            with self._coordinator_fault_lock:
+                active = max(self._lab.coordinators, key=lambda node: self._lab.read_state(node) == "active")
+                self._injector.inject_fault(next(kinds), [active], LEASE_TIMEOUT_S * generator.uniform(0.5, 3))
             # The successor needs this time to publish, or the next fault would interrupt the same judgment.
             time.sleep(2 * LEASE_TIMEOUT_S)
 
@@ -116,6 +160,26 @@ class Schedule:
         kind = generator.choice([FaultKind.PAUSE, FaultKind.PARTITION, FaultKind.KILL])
         nodes = self._draw_majorities(generator, [generator.choice(self._lab.shards)])
         self._injector.inject_fault(kind, nodes, LONG_OUTAGE_S)
+
+    def _lose_cell_agents(self, killed_agent: Node, silent_agent: Node) -> None:
+        """`silent_agent` returns with its cells after its runs have dropped it."""
+        generator = self._create_generator("lost-cell-agents")
+        kill_kind = generator.choice([FaultKind.KILL, FaultKind.EMPTY_DISK])
+        silence_kind = generator.choice([FaultKind.PAUSE, FaultKind.PARTITION])
+        self._wait_for_stage("experiments", killed_agent.name)
+        time.sleep(generator.uniform(2, 8))
+        self._injector.inject_fault(kill_kind, [killed_agent], SHORT_OUTAGE_S)
+        # A takeover restarts `outageTimeout`, so the agent would never be dropped.
+        with self._coordinator_fault_lock:
+            self._injector.inject_fault(silence_kind, [silent_agent], LONG_OUTAGE_S + LEASE_TIMEOUT_S)
+
+    def _interrupt_cell_agent(self, agent: Node) -> None:
+        """Delays the agent's requests for jobs, and kills it in the first quiet window of any of its runs."""
+        generator = self._create_generator(agent.name)
+        kinds = cycle_fault_kinds(generator, [FaultKind.PAUSE, FaultKind.PARTITION])
+        while self._is_round_active and not self._poll_for_stage("quiet", generator.uniform(8, 16), agent.name):
+            self._injector.inject_fault(next(kinds), [agent], SHORT_OUTAGE_S)
+        self._injector.inject_fault(FaultKind.KILL, [agent], SHORT_OUTAGE_S)
 
     def _purge_run(self) -> None:
         """Afterwards one disk of each shard returns from before the purge."""
@@ -144,27 +208,20 @@ class Schedule:
             partial(self._injector.inject_fault, FaultKind.EMPTY_DISK, erased_nodes, 2),
         )
 
-    def _roll_back_registry(self) -> None:
-        """Restores all disks of the first shard to the middle of a run that has since been published."""
-        run_id = self._client.submit_run(Submission("rolled-back", Workload(Variant.CORRECT), self._seed))
-        self._log.wait_until(
-            f"run {run_id} has begun", lambda: self._client.observer.has_reached_stage(run_id, "races"), RUNS_TIMEOUT_S
-        )
-        for node in self._lab.shards[0]:
-            node.save_snapshot()
-        self._client.download_runs()
-        # From here on the lab refuses valid requests, and has lost files.
-        self._client.close()
-        run_concurrently(
-            partial(self._injector.inject_fault, FaultKind.OLD_DISK, self._lab.shards[0], 0),
-            partial(self._prober.probe_and_accept_rollback, run_id),
-        )
-
-    def _wait_for_stage(self, stage: str) -> None:
+    def _wait_for_stage(self, stage: str, agent_name: str | None = None) -> None:
         def is_reached() -> bool:
-            return not self._is_round_active or self._client.observer.is_any_in_stage(stage)
+            return not self._is_round_active or self._client.observer.is_any_in_stage(stage, agent_name)
 
         self._log.wait_until(f"a run is in the stage {stage}", is_reached, RUNS_TIMEOUT_S)
+
+    def _poll_for_stage(self, stage: str, timeout_s: float, agent_name: str | None = None) -> bool:
+        """Returns whether a run was in `stage` within `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        while time.monotonic() < deadline:
+            if self._client.observer.is_any_in_stage(stage, agent_name):
+                return True
+            time.sleep(0.05)
+        return False
 
     def _create_generator(self, task_name: str) -> random.Random:
         return random.Random(f"{self._seed}/{task_name}")

@@ -1,14 +1,19 @@
 """Builds evidence, certificates and histories that satisfy every check."""
 
 import hashlib
+import itertools
 import json
 import struct
 import subprocess
+import tempfile
+import unittest
 from dataclasses import replace
+from pathlib import Path
 
 from audit.checker.bundle import Bundle, compute_digest
+from audit.checker.checks import find_violations
 from audit.checker.crc32c import compute_crc32c
-from audit.checker.history import Fault, GatewayCall, History, Probe, ProbeTopic, Run
+from audit.checker.history import Fault, GatewayCall, History, Probe, ProbeTopic, Round, Run
 from audit.checker.stream_reader import EvidenceRecord
 from audit.client.submission import MINIMUM_PROVEN_RACES, Submission, Workload
 from audit.engine.settings import Variant
@@ -21,6 +26,16 @@ SEAL_ID = (0, 1_000_000)
 SLOW_STEP_SCENARIO = {"name": "slow-step", "experiment": {"injections": [{"action": "hold-step"}]}, "required": True}
 
 
+class HistoryTestCase(unittest.TestCase):
+    def setUp(self):
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.history = build_history(self.directory)
+        self.passed, self.failed, self.blocked = self.history.runs
+
+    def assert_violations(self, *expected):
+        self.assertEqual(set(expected), {violation.check_name for violation in find_violations(self.history)})
+
+
 def encode_varint(value):
     value = (value << 1) ^ (value >> 63)
     encoded = bytearray()
@@ -30,26 +45,28 @@ def encode_varint(value):
     return bytes([*encoded, value])
 
 
-def encode_event(sequence, type_name, time_ns=0):
+def encode_event(sequence, type_name, time_ns=0, fields=b"{}"):
     header = b"".join(map(encode_varint, (0, sequence, time_ns, len(type_name))))
-    return b"\x02" + header + type_name.encode() + encode_varint(2) + b"{}"
+    return b"\x02" + header + type_name.encode() + encode_varint(len(fields)) + fields
 
 
-def write_bundle(directory, batches_by_shard, is_closed=True):
+def write_bundle(directory, batches_by_shard, is_closed=True, agent_count=1, cell_agent_count=0):
+    """Only agent 0's streams have batches."""
     ends = []
-    for shard, bodies in enumerate(batches_by_shard):
-        name = f"agent0-lane0-shard{shard}"
+    for agent, (shard, bodies) in itertools.product(range(agent_count), enumerate(batches_by_shard)):
+        name = f"agent{agent}-lane0-shard{shard}"
         content, previous = b"", f"run/{name}".encode()
-        batches = [(body, False) for body in bodies] + [(b"", True)] * is_closed
+        batches = [] if agent else [(body, False) for body in bodies] + [(b"", True)] * is_closed
         for number, (body, is_close) in enumerate(batches):
             batch = struct.pack(">QIQQ?", len(content), 65 + len(body), 7, number, is_close)
             batch += hashlib.sha256(previous).digest() + body
             previous = batch + struct.pack(">I", compute_crc32c(batch))
             content += previous
         (directory / f"{name}.stream").write_bytes(content)
-        stream = {"agent": 0, "lane": 0, "shard": shard}
+        stream = {"agent": agent, "lane": 0, "shard": shard}
         ends.append({"stream": stream, "batchCount": len(batches), "chainHash": compute_digest(previous)})
-    run = json.dumps({"runId": "run", "agentCount": 1, "laneCount": 1, "shardCount": len(ends)}).encode()
+    counts = {"agentCount": agent_count, "cellAgentCount": cell_agent_count, "shardCount": len(batches_by_shard)}
+    run = json.dumps({"runId": "run", "laneCount": 1} | counts).encode()
     (directory / "run.json").write_bytes(run)
     (directory / "schedule.json").write_bytes(b"{}")
     digests = {"runDigest": compute_digest(run), "scheduleDigest": compute_digest(b"{}")}
@@ -87,11 +104,20 @@ def add_cell_call(run, call, refusal=None, is_stored=True, time_s=0):
     run.bundle.records[header[:2]] = record
 
 
+def list_applied_events(injection_count):
+    return [
+        (name, {"injection": index}) for index in range(injection_count) for name in ("PointReached", "ActionApplied")
+    ]
+
+
+def add_experiment_attempt(run, experiment, events, agent=0, cell=1):
+    for type_name, event in [("ExperimentStarted", {"experiment": experiment}), *events, ("ExperimentEnded", {})]:
+        add_event(run, type_name, event, agent, cell=cell)
+
+
 def add_scenario_attempt(run, scenario, result, events):
     """Adds an attempt that has `events`, and counts it in the verdict as `result`."""
-    start = ("ExperimentStarted", {"experiment": scenario["experiment"]})
-    for type_name, event in [start, *events, ("ExperimentEnded", {})]:
-        add_event(run, type_name, event, cell=1)
+    add_experiment_attempt(run, scenario["experiment"], events)
     rows = {row["name"]: row for row in run.verdict["coverage"]["scenarios"]}
     row = rows.setdefault(scenario["name"], {"name": scenario["name"], "attempted": 0, "staged": 0, "inapplicable": 0})
     row["attempted"] += 1
@@ -124,6 +150,7 @@ def build_history(directory):
     blocked.agents = ["a2"]
     runs = [passed, failed, blocked]
     history = History([["w0", "w1", "w2"], ["w3", "w4", "w5"]], ["a0", "a1", "a2"], directory / "public.pem", runs)
+    history.rounds.remove(Round.CELLS)
     history.faults = [build_fault("w0", "w3", "coordinator"), build_fault("a2")]
     history.accepted_run_ids = {run.submission.name: {run.run_id} for run in runs}
     history.probes = [Probe(topic, "GET /runs", [200], 200, "") for topic in ProbeTopic]
@@ -154,7 +181,7 @@ def build_run(directory, variant, outcome, step_count, race_count):
         run.calls += [GatewayCall(host, 1, "/v1/claim-entries", dict(body), 1.0 + host, 3.0, 204) for host in (0, 1)]
     for step in range(step_count):
         add_stored_effect(run, build_effect_call(step, f"first-{step}"))
-    add_scenario_attempt(run, SLOW_STEP_SCENARIO, "staged", [("ActionApplied", {"injection": 0})])
+    add_scenario_attempt(run, SLOW_STEP_SCENARIO, "staged", list_applied_events(1))
     write_certificate(run, directory / "key.pem")
     return run
 

@@ -41,6 +41,12 @@ class BundleTest(unittest.TestCase):
         bundle = read_bundle(self.directory)
         self.assertEqual((2, [], []), (len(bundle.records), bundle.alterations, bundle.defects))
 
+    def test_accepts_unclosed_stream_only_of_dropped_cell_agent(self):
+        drop = encode_event(0, "AgentDropped", fields=b'{"agent": 1}')
+        for first_record, cell_agent_count, defect_count in ((drop, 1, 0), (drop, 0, 2), (FIRST, 1, 2)):
+            write_bundle(self.directory, [[first_record, SEALED]], agent_count=2, cell_agent_count=cell_agent_count)
+            self.assertEqual(defect_count, len(read_bundle(self.directory).defects))
+
     def test_reports_changed_byte(self):
         self.stream_path.write_bytes(self.stream_path.read_bytes().replace(b"Sealed", b"Healed"))
         self.assert_alteration("checksum")

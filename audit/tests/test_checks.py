@@ -1,11 +1,9 @@
 """Each test changes one fact of a clean history, and expects exactly the checks that the change violates."""
 
-import tempfile
-import unittest
 from dataclasses import replace
 from pathlib import Path
 
-from audit.checker.checks import DEPLOYMENT_CHECKS, HISTORY_CHECKS, RUN_CHECKS, find_violations
+from audit.checker.checks import DEPLOYMENT_CHECKS, HISTORY_CHECKS, RUN_CHECKS
 from audit.checker.finality import LATE_ATTEMPT_CAUSE
 from audit.checker.history import Probe, ProbeTopic, ResourceRead
 from audit.checker.stream_reader import EvidenceRecord
@@ -14,31 +12,24 @@ from audit.tests.fixtures import (
     EFFECT_TIME,
     QUIET_WINDOW_S,
     SEAL_ID,
+    HistoryTestCase,
     add_cell_call,
     add_event,
     add_scenario_attempt,
     add_stored_effect,
     build_effect_call,
     build_fault,
-    build_history,
     build_requirement,
     build_run,
     change_workload,
+    list_applied_events,
 )
 
 QUIET_WINDOW_CHECKS = ("check_quiet_window", "check_recorded_quiet_window")
 OUTCOME_CHECKS = ("check_expected_outcome", "check_seed_fixes_outcome")
 
 
-class ChecksTest(unittest.TestCase):
-    def setUp(self):
-        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.history = build_history(self.directory)
-        self.passed, self.failed, self.blocked = self.history.runs
-
-    def assert_violations(self, *expected):
-        self.assertEqual(set(expected), {violation.check_name for violation in find_violations(self.history)})
-
+class ChecksTest(HistoryTestCase):
     def add_runner_blocked_run(self):
         run = build_run(self.directory, Variant.CORRECT, "runner_blocked", 1, 0)
         run.rerun_id = self.passed.run_id
@@ -105,7 +96,7 @@ class ChecksTest(unittest.TestCase):
 
     def add_fault_attempt(self, fault_kind, result, *events, fault_count=1):
         """Adds an attempt in which every action was applied, and the first declared a fault."""
-        applications = [("ActionApplied", {"injection": index}) for index in range(fault_count)]
+        applications = list_applied_events(fault_count)
         declaration = ("FaultDeclared", {"fault": {"id": 0, "kind": fault_kind}})
         scenario = self.plan_scenario(*[fault_kind] * fault_count)
         add_scenario_attempt(self.passed, scenario, result, [declaration, *applications, *events])
@@ -119,7 +110,7 @@ class ChecksTest(unittest.TestCase):
         self.assert_violations()
 
     def test_covers_every_check(self):
-        source = Path(__file__).read_text()
+        source = "".join(path.read_text() for path in Path(__file__).parent.glob("test_*checks.py"))
         self.assertEqual(
             [],
             [check for check in DEPLOYMENT_CHECKS + RUN_CHECKS + HISTORY_CHECKS if f'"{check.__name__}"' not in source],
@@ -237,6 +228,11 @@ class ChecksTest(unittest.TestCase):
         self.failed.calls.pop()
         self.assert_violations("check_no_invented_violation", "check_stored_attempts_sent")
 
+    def test_reports_refused_attempt_judged_as_duplicate(self):
+        self.failed.calls[-1].status = 410
+        self.failed.calls[-1].response_time += QUIET_WINDOW_S
+        self.assert_violations("check_no_invented_violation", "check_stored_attempts_sent")
+
     def test_reports_invented_lost_effect(self):
         self.failed.verdict["requirements"].append(build_requirement("no-lost-effect", "unmet", "lost-effect"))
         self.assert_violations("check_no_invented_violation")
@@ -252,6 +248,12 @@ class ChecksTest(unittest.TestCase):
     def test_reports_pass_with_scenario_that_never_ran(self):
         self.plan_scenario("pause")
         self.assert_violations("check_pass_needs_every_scenario")
+
+    def test_reports_pass_without_scenario_that_plan_calls_optional(self):
+        self.plan_scenario("successor-crash")["required"] = False
+        self.assert_violations("check_pass_needs_every_scenario")
+        change_workload(self.passed, guarantee=Guarantee.AT_MOST_ONCE)
+        self.assert_violations()
 
     def test_reports_pass_with_scenario_that_missed_its_point(self):
         add_scenario_attempt(self.passed, self.plan_scenario("pause"), None, [])
@@ -552,6 +554,10 @@ class ChecksTest(unittest.TestCase):
     def test_reports_other_outcome_after_rollback(self):
         self.add_probe(ProbeTopic.ROLLBACK, "pass", "runner_blocked")
         self.assert_violations("check_rollback")
+
+    def test_reports_released_data_that_does_not_open(self):
+        self.add_probe(ProbeTopic.UPGRADE, 0, 3)
+        self.assert_violations("check_released_data")
 
     def test_reports_verified_damaged_copy(self):
         self.add_probe(ProbeTopic.VERIFICATION, 1, 0)
