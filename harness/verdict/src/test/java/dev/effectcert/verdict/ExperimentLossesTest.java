@@ -103,6 +103,21 @@ class ExperimentLossesTest {
                 .assertRepeat(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2101, 2100, EXPLAINED_REPEAT",
+        "900, 2100, UNDETERMINED_REPEAT",
+        "400, 2100, UNJUSTIFIED_REPEAT",
+        "3000, 700, UNJUSTIFIED_REPEAT"
+    })
+    void shouldCountAnotherStepsHeldMessageFromTheStartOfTheExecution(
+            long releaseMs, long successorMs, Reason expected) {
+        rerunAtGate(scriptStep(), B, successorMs, 3000)
+                .holdRequest(A, 0, false, -4000, releaseMs)
+                .sendNeighbor(-1, B, 0)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldFailAResumedHostThatStartsAStepWhichAnotherBeganInItsPause() {
         scriptStep()

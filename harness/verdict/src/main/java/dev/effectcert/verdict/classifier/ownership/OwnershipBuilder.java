@@ -178,6 +178,13 @@ final class OwnershipBuilder {
         long maxAgeNs = dependencyNs <= claimNs ? timeouts.takeoverNs() : timeouts.stallNs();
         disturbances.removeIf(
                 hold -> belongsToAnotherStep(hold, claimNs - maxAgeNs) || precedesClaim(hold, executor, startNs));
+        // Another step's message can still block the thread that renews this lease, for as long as both last.
+        for (Disturbance hold : heldMessages) {
+            if (belongsToAnotherStep(hold, claimNs - maxAgeNs)
+                    && startNs + timeouts.takeoverNs() / 4 <= hold.getEndNs()) {
+                disturbances.add(hold.withPeriod(new TimeRange(startNs, hold.getEndNs())));
+            }
+        }
         List<Long> attemptTimesNs = new ArrayList<>();
         attempts.forEach(attempt -> attemptTimesNs.add(selectStartNs(attempt, agent)));
         attemptTimesNs.sort(null);
