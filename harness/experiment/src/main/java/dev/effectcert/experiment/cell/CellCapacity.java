@@ -30,12 +30,16 @@ public final class CellCapacity {
     // The rest is left for the main deployment's load, and for the growth of the cells themselves.
     private static final double MAX_MEMORY_SHARE = 0.5;
     private static final double MAX_LIMIT_USAGE = 0.5;
+    // After the load, the main deployment opens no further connection.
+    private static final double MAX_DESCRIPTOR_USAGE_AFTER_LOAD = 0.7;
+    private static final int IDLE_SHARE_FACTOR_AFTER_STALL = 2;
 
     private final int maxCellCount;
     private final Machine machine;
     private final DoubleSupplier sandboxUsage;
     private final DoubleSupplier loadMeter;
     private double meanLoad;
+    private boolean hasLabStalled;
     private long reservedBytes;
     private volatile Phase phase = Phase.RACES;
 
@@ -73,6 +77,11 @@ public final class CellCapacity {
                             .formatted(MIN_BYTES_PER_CELL >> 20, availableBytes >> 20));
         }
         reservedBytes = (long) (availableBytes * (1 - MAX_MEMORY_SHARE));
+    }
+
+    /** Leaves more processor time idle from now on, since the cells may have starved the harness. */
+    void noteLabStall() {
+        hasLabStalled = true;
     }
 
     /** Returns how many cells may be busy until the next call. */
@@ -113,16 +122,16 @@ public final class CellCapacity {
 
     /** For equal delays, a queue's spare servers need only grow with the square root of their number. The main deployment gets the full margin. */
     private double computeLoadLimit(double idleShare) {
-        return 1
-                - idleShare
-                        * (phase == Phase.HEALING
-                                ? Math.min(1, Math.sqrt(IDLE_SHARE_CORE_COUNT / machine.getCoreCount()))
-                                : 1);
+        double sizeFactor =
+                phase == Phase.HEALING ? Math.min(1, Math.sqrt(IDLE_SHARE_CORE_COUNT / machine.getCoreCount())) : 1;
+        return 1 - idleShare * sizeFactor * (hasLabStalled ? IDLE_SHARE_FACTOR_AFTER_STALL : 1);
     }
 
     private boolean hasRoom(int startingCount) {
         return machine.measureAvailableBytes() - (startingCount + 1) * BYTES_PER_STARTING_CELL > reservedBytes
-                && Math.max(sandboxUsage.getAsDouble(), machine.measureDescriptorUsage()) < MAX_LIMIT_USAGE;
+                && sandboxUsage.getAsDouble() < MAX_LIMIT_USAGE
+                && machine.measureDescriptorUsage()
+                        < (phase == Phase.HEALING ? MAX_DESCRIPTOR_USAGE_AFTER_LOAD : MAX_LIMIT_USAGE);
     }
 
     private int getMaxStartingCount() {

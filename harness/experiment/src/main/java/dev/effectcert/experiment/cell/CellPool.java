@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.experiment.scheduler.JobSource;
@@ -150,6 +151,9 @@ final class CellPool {
         workingCount--;
         lastJobEndNs = System.nanoTime();
         unreportedResults.add(result);
+        if (result.status() == ExperimentAttempt.Status.LAB_NOISE) {
+            capacity.noteLabStall();
+        }
         if (cell.isReusable()) {
             reuseCount++;
             idleCells.add(cell);

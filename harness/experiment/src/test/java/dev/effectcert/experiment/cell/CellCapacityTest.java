@@ -69,6 +69,23 @@ class CellCapacityTest {
     }
 
     @Test
+    void shouldLeaveMoreIdleTimeAfterStallOfTheLab() {
+        machine.processorLoad = 0.85;
+        capacity.noteLabStall();
+
+        assertThat(capacity.computeBusyLimit(10)).isEqualTo(4);
+    }
+
+    @Test
+    void shouldUseMoreDescriptorsAfterTheLoad() {
+        machine.descriptorUsage = 0.6;
+        assertThat(capacity.admitsCell(10, 0)).isFalse();
+
+        capacity.setPhase(Phase.HEALING);
+        assertThat(capacity.admitsCell(10, 0)).isTrue();
+    }
+
+    @Test
     void shouldPauseForTheLoadOnIdleMachine() {
         capacity.setPhase(Phase.LOAD);
 

@@ -6,6 +6,7 @@ import java.util.function.DoubleSupplier;
 /** A machine of 16 cores whose measurements the test sets. */
 final class FakeMachine implements Machine {
     volatile double processorLoad;
+    volatile double descriptorUsage;
     volatile long availableMib = 64_000;
 
     @Override
@@ -20,7 +21,7 @@ final class FakeMachine implements Machine {
 
     @Override
     public double measureDescriptorUsage() {
-        return 0;
+        return descriptorUsage;
     }
 
     @Override
