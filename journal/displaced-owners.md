@@ -43,7 +43,23 @@ The generator's histories changed before those two rows, so older seed numbers n
 | An outage postpones a renewal as a hold does | 12,000 | 3 correct steps pass | None |
 
 The pause rule has a second source. Node.js was stopped for 1.5 s with a `fetch` pending and a timeout of 1 s. Its response arrived after 20 ms,
-and it threw `TimeoutError` in 5 of 5 tries.
+and it threw `TimeoutError` in 5 of 5 tries. The rule departs from the principle that an ack which came in time is no loss, at the cost in the table.
+
+## A held heartbeat
+
+A held message that blocked no other was ignored for steps that became claimable after it. That failed an honest db-scheduler 12.0.0: its heartbeat for
+one step was held, which blocked its only heartbeat thread, and the lease of the next step expired. Such a hold now counts from the start of the execution,
+if it lasts *T*/4 beyond that. A stale worker that begins only at the release gets no excuse.
+
+## Fresh seeds
+
+Seeds 900,001 to 1,000,000 gave no error, halfway through these changes. Seeds 1,000,001 to 1,100,000 ran after all but the held heartbeat, and gave three.
+
+| Seed | Step | Cause |
+|---|---|---|
+| 1056502 | Excused by an outage of a few milliseconds | The oracle, which is corrected. It ended an outage early by the time that the exit took to detect |
+| 1051419 | Blocked instead of failed | A long poll ended just before the owner appeared, and may have been a late grant. Without that doubt, correct engines fail |
+| 1098845 | Excused after 1,987 ms of a `stepTimeout` of 2,000 | The 2% tolerance, which real timers need and the simulator's do not |
 
 ## What could not be deleted
 

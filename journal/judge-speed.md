@@ -209,3 +209,20 @@ alternating runs on an idle 32-core virtual machine, whose processors waited 1 t
 | 2,000,000 steps, 1,000,000 repeats | 3.0 (2.9-3.1) | 4.5 (4.2-4.8) |
 
 So the judge is still 16% and 53% slower than 0.1.0. The real run of 20,000,000 effects was not repeated.
+
+## Work on the judging thread
+
+Profiles showed three serial walks over every planned step, about 5% of all samples at 20,000,000 effects. The undelivered steps are now found once, in
+parallel. The classifier uses loops where it built several streams for each execution. The cells are judged from the records of the first pass, where
+they had a pass of their own.
+
+These are processor seconds of a warm judge with four threads, in three alternating runs. The machine had 32 cores and a load above 100, so wall times
+mean nothing, and most ranges overlap.
+
+| Evidence | 0.1.0 (`20fc6ea`) | Before | After | Main change |
+|---|---|---|---|---|
+| 20,000,000 effects, 10,000 repeats | 38.9, 45.8, 48.1 | 44.8, 46.2, 51.6 | 42.2, 36.2, 55.1 | Undelivered steps |
+| 2,000,000 steps, 1,000,000 repeats | 29.8, 23.8, 32.9 | 37.4, 35.5, 41.1 | 35.6, 41.7, 31.2 | Loops |
+| db-scheduler, 2,088 experiments | | 7.0, 7.6, 9.1 | 6.4, 7.7, 5.6 | One pass |
+
+So the first row cannot be told from 0.1.0, and a million repeats still cost about 20% more. No gain is proven above the noise.

@@ -196,6 +196,14 @@ final class UnplannedFaults {
     private void restartService(long durationNs) {
         server.crashServer();
         long detectionNs = context.random().drawDelayNs(0.5, 50);
+        // The service is also down until its exit is detected.
+        context.truth()
+                .incidents
+                .addIncident(
+                        Exposure.FAULT,
+                        Incidents.ALL_HOSTS,
+                        context.getTimeNs(),
+                        context.getTimeNs() + detectionNs + durationNs);
         context.loop().scheduleAction(detectionNs, () -> context.log().recordEvent(0, new ServiceExited("store", 1)));
         context.loop().scheduleAction(detectionNs + durationNs, () -> {
             server.restartServer();
