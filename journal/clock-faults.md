@@ -54,6 +54,7 @@ The price: a defect of an `effectively-once` engine that needs a larger skew is 
 | 3 broken variants and 2 correct ones | `selftest --seeds 5` | 25 of 25 as expected |
 | BullMQ, db-scheduler, Quartz | All 10 experiments, once each | Pass, and all landed. Three experiments also landed in a lab's sandbox for each of the first two |
 | Temporal | All 6, once | Pass. The skews landed, and the jumps are reported as not covered |
+| DBOS, the Python example and 7 correct Python engines | Both jumps and one skew, by `replay` | Pass. One idle host read no wall clock in two replays, so hosts now get a health check meanwhile |
 
 Clock experiments run one at a time, to share a cell. The first scheduler still counted the waiting ones as queued, so the pool kept starting cells for
 them: 88 in one run, against 4 or 5 now.

@@ -42,6 +42,9 @@ The rules were then reordered for these misses, and have not been scored on a fu
 Every action keeps a step at its gate, and a late repeat falls into the next experiment. So the first finding is the one with the mildest action, and after completion
 only a restart, a submission or a clock jump is blamed.
 
+A model that saw only those ten reports, without the engines' names, named each defect's kind, but gave one answer for `late-redelivery` and
+`stale-assignment`. The reports stated the likely cause, and were rendered after the reordering, so this is no held-out result.
+
 | Further evidence | Choice |
 |---|---|
 | Store requests | The shapes of an experiment's last 64 requests are one record. Payloads could hold secrets, and recording only failing experiments would miss late repeats |

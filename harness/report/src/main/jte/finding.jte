@@ -14,7 +14,6 @@
   </summary>
   @template.story(view, report)
   @if(!view.events().isEmpty())
-    <p class="muted">${view.history().plannedStep()}</p>
     @if(!view.listEffects().isEmpty())
       <table class="effects">
         <tr><th>Effect</th><th>Sender</th><th>logicalId</th><th>deliveryId</th><th>executionId</th></tr>

@@ -52,11 +52,14 @@
       @endif
       <p class="muted">Findings shown: ${section.findings().size()} of ${Formats.formatCount(section.result().findingCount())}.</p>
       @for(var group : section.groupByCause().entrySet())
-        @if(!section.result().message().startsWith(group.getKey()) || section.groupByCause().size() > 1)
+        !{boolean isFirstGroup = group.getValue().getFirst().equals(section.findings().getFirst());}
+        @if(!isFirstGroup)
+          <h3 class="muted">Possibly the same defect: ${group.getKey()}</h3>
+        @elseif(!section.result().message().startsWith(group.getKey()) || section.groupByCause().size() > 1)
           <h3>${group.getKey()}</h3>
         @endif
         @for(FindingView view : group.getValue())
-          @template.finding(view, view.equals(group.getValue().getFirst()), report)
+          @template.finding(view, view.equals(section.findings().getFirst()), report)
         @endfor
       @endfor
     </section>

@@ -87,5 +87,6 @@
       <div><b>${Formats.formatCount(verdict.coverage().faults().stream().mapToInt(Coverage.FaultCounts::landed).sum())}</b>faults landed</div>
       <div><b>${Formats.formatCount(verdict.counts().experiments())}</b>experiments</div>
     </div>
+    <p class="muted">Hosts, workflows, steps, effects and attempts are those of the main deployment, without the experiments' cells.</p>
   @endif
 </header>

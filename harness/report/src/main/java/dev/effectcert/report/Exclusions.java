@@ -20,8 +20,10 @@ final class Exclusions {
     /** Lists what is particular to this run first. */
     static List<String> listExclusions(Verdict verdict, RunDescription run) {
         if (run.replay() != null) {
-            return List.of("Anything but experiment %s, which was replayed alone."
-                    .formatted(run.replay().computeId()));
+            String template = verdict.counts().experiments() == 0
+                    ? "Everything: only experiment %s was replayed, and it did not land."
+                    : "Anything but experiment %s, which was replayed alone.";
+            return List.of(template.formatted(run.replay().computeId()));
         }
         Manifest manifest = run.manifest();
         List<String> exclusions = new ArrayList<>();

@@ -215,7 +215,7 @@ public enum Reason {
     HORIZON_EXCEEDED(
             UNOBSERVABLE,
             "A step was sent again after a fault-free silence longer than the manifest allows.",
-            "Raise redeliveryHorizon to the engine's longest retry delay."),
+            "Fix any forbidden repeat of that step first. If it was only a retry, raise redeliveryHorizon to the engine's longest retry delay."),
 
     SATISFIED(MET, "The requirement holds.", ""),
     /** The reason of a finding only: its requirement is {@link #SATISFIED}. */

@@ -6,6 +6,7 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.text.FindingHistory;
+import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
@@ -35,6 +36,11 @@ final class ReplaySummary {
         if (!isSameBuild && verdict.getResult(Requirement.SINGLE_EFFECT).reason() == Reason.EXPERIMENT_NOT_LANDED) {
             text.append(
                     "The fault was not injected into this build, so the replay neither confirms nor refutes a fix. A fix often removes the request at which the fault was injected: confirm it with run --profile thorough.\n");
+        }
+        Coverage.Experiments experiments = verdict.coverage().experiments();
+        if (experiments != null && experiments.requiredInapplicable() > 0) {
+            text.append(
+                    "A fault could not be applied, so the replay confirms no fix. explain says why, given this experiment's id.\n");
         }
         return text.append("%s build, %s. Report: %s\n"
                         .formatted(

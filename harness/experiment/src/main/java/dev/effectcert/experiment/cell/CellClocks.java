@@ -3,6 +3,7 @@ package dev.effectcert.experiment.cell;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
+import dev.effectcert.experiment.run.Host;
 import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.engine.Supervisor;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CellClocks(@Nullable ProcessClocks clocks, Recorder recorder) {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /**
      * Blocks until every process has seen {@code offset}, and returns false if one does not.
@@ -54,6 +55,12 @@ record CellClocks(@Nullable ProcessClocks clocks, Recorder recorder) {
         Deadline deadline = Deadline.fromTimeout(READ_TIMEOUT);
         while (processes.stream().anyMatch(isPending) && !deadline.hasPassed()) {
             Waits.sleepFor(POLL_INTERVAL);
+            // A host may read no wall clock while idle, but most HTTP servers do for the Date header.
+            processes.stream()
+                    .filter(isPending)
+                    .filter(Host.class::isInstance)
+                    .map(Host.class::cast)
+                    .forEach(host -> host.getClient().checkHealth());
         }
         return findProcess(processes, isPending)
                 .map(name -> name

@@ -36,7 +36,7 @@ public final class CellHistories {
 
     static String describeStep(CellEvidence cell, int step) {
         PlannedWorkflow workflow = cell.getPlan().getWorkflowOfStep(step);
-        return "Step %s of cell %s has index %s in workflow %s, which has %s."
+        return "Step %s of cell %s is step %s of workflow %s, which has %s."
                 .formatted(
                         step,
                         cell.getCell(),
