@@ -68,3 +68,11 @@ and violations a minute.
 | `unfenced-unlock`, which needs one | 73 of 688, 1.2 | 25 of 178, 1.3 | 18 of 89, 1.6 | 39 of 281, 1.5 |
 
 Random pairs took over a fifth of the time, and found only the defect that single faults find.
+
+## Other correct engines
+
+The new experiments alone, selected by a filter, ran on 20 other configurations that pass. They still passed on 19, among them DBOS, Temporal and db-scheduler.
+
+Quartz was `blocked`, as in 2 of 8 replays. After its database had been down for 30 s, the step that followed the outage ran twice, 3 s apart. The replays' logs show that
+the first node to check in recovered the other two, which were alive. Whether Quartz or the adapter then repeats the next step was not established. The duplicate is real, so
+the experiment stays.
