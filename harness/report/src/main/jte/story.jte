@@ -9,9 +9,6 @@
 @if(!view.history().story().isEmpty())
   <p class="story">${view.history().story()}</p>
 @endif
-@if(!view.events().isEmpty())
-  <p class="muted">${view.history().plannedStep()}</p>
-@endif
 <dl>
   @if(view.history().cause() != null)
     <dt>Likely cause</dt><dd class="cause"><b>${view.history().cause().getTitle()}.</b> ${view.history().cause().getAdvice()}</dd>
@@ -31,4 +28,5 @@
 </dl>
 @if(!view.events().isEmpty())
   @template.diagram(view.diagram())
+  <p class="muted">${view.history().plannedStep()}</p>
 @endif
