@@ -59,7 +59,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     public void startHosts(LinkProxy proxy, List<Integer> indexes) {
         Semaphore starts = new Semaphore(MAX_CONCURRENT_STARTS);
         context.tasks().runInParallel(indexes, index -> {
-            Host host = new Host(index, context, launcher, proxy.openLinks(index));
+            Host host = new Host(index, context, launcher, proxy.openLinks(index), services);
             hosts.put(index, host);
             Waits.acquirePermit(starts);
             CompletableFuture<?> start = context.tasks().forkTask(host::ensureRunning);

@@ -14,9 +14,11 @@ import dev.effectcert.supervisor.engine.EngineCommand;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.HostClient;
 import dev.effectcert.supervisor.engine.Incarnation;
+import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.Deadline;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** One engine host. Its port, links and data directory are kept across restarts. */
@@ -29,8 +31,8 @@ public final class Host extends Supervisor {
     private final HostClient client;
     private final HostMonitor monitor;
 
-    Host(int index, DeploymentContext context, EngineLauncher launcher, HostLinks links) {
-        super(launcher, context.tasks(), context.manifest().host().startTimeout());
+    Host(int index, DeploymentContext context, EngineLauncher launcher, HostLinks links, List<Service> services) {
+        super(launcher, context.tasks(), context.manifest().host().startTimeout(), services);
         this.index = index;
         this.links = links;
         this.context = context;

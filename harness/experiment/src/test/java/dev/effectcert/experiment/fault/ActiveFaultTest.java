@@ -80,7 +80,7 @@ class ActiveFaultTest {
         final List<Event> eventsAtCheck = new ArrayList<>();
 
         CheckedHost() {
-            super(null, tasks, Duration.ZERO);
+            super(null, tasks, Duration.ZERO, List.of());
         }
 
         @Override

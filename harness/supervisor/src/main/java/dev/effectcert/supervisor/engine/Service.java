@@ -41,7 +41,7 @@ public final class Service extends Supervisor {
             EngineLauncher launcher,
             TaskScope tasks,
             Recorder recorder) {
-        super(launcher, tasks, spec.startTimeout());
+        super(launcher, tasks, spec.startTimeout(), earlierServices);
         processName = namePrefix + "service-" + spec.name();
         this.spec = spec;
         this.launcher = launcher;

@@ -26,16 +26,18 @@ public abstract class Supervisor implements AutoCloseable {
     private final EngineLauncher launcher;
     private final TaskScope tasks;
     private final Duration startTimeout;
+    private final List<Service> dependencies;
     private final PortReservation port = PortReservation.reserve();
     private final Semaphore reservation = new Semaphore(1);
     private final AtomicInteger unrequestedExitCount = new AtomicInteger();
     private volatile @Nullable Incarnation current;
     private volatile boolean shutDown;
 
-    protected Supervisor(EngineLauncher launcher, TaskScope tasks, Duration startTimeout) {
+    protected Supervisor(EngineLauncher launcher, TaskScope tasks, Duration startTimeout, List<Service> dependencies) {
         this.launcher = launcher;
         this.tasks = tasks;
         this.startTimeout = startTimeout;
+        this.dependencies = List.copyOf(dependencies);
     }
 
     /** Called just before each start of the process. */
@@ -81,13 +83,12 @@ public abstract class Supervisor implements AutoCloseable {
      */
     public void restoreReadiness() {
         launcher.awaitImages();
-        Deadline deadline = Deadline.fromTimeout(startTimeout);
         Incarnation incarnation = current;
         for (int attempt = 1; ; attempt++) {
             if (incarnation == null || incarnation.hasExited()) {
                 incarnation = launchIncarnation(incarnation == null ? 1 : incarnation.getNumber() + 1);
             }
-            if (awaitReadiness(incarnation, deadline)) {
+            if (awaitReadiness(incarnation)) {
                 launcher.recordPrograms(incarnation);
                 return;
             }
@@ -98,6 +99,7 @@ public abstract class Supervisor implements AutoCloseable {
                                 .formatted(incarnation.awaitExit(), attempt));
             }
             Waits.sleepFor(START_RETRY_DELAY);
+            awaitDependencies();
         }
     }
 
@@ -141,8 +143,17 @@ public abstract class Supervisor implements AutoCloseable {
         return incarnation;
     }
 
+    /** Many engines exit if their store is down when they start, so an injected outage would use up every attempt. */
+    private void awaitDependencies() {
+        Deadline deadline = Deadline.fromTimeout(startTimeout);
+        while (!dependencies.stream().allMatch(Service::isReady) && !deadline.hasPassed()) {
+            Waits.sleepFor(READINESS_INTERVAL);
+        }
+    }
+
     /** Returns false if the process exited first. */
-    private boolean awaitReadiness(Incarnation incarnation, Deadline deadline) {
+    private boolean awaitReadiness(Incarnation incarnation) {
+        Deadline deadline = Deadline.fromTimeout(startTimeout);
         while (!incarnation.hasExited()) {
             if (checkReadiness(deadline) && incarnation.markReady(() -> onReady(incarnation))) {
                 return true;

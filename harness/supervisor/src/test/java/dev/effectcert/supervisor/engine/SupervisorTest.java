@@ -61,6 +61,21 @@ class SupervisorTest {
     }
 
     @Test
+    void shouldRetryAFailedStartOnlyOnceItsDependencyIsReady() {
+        // The outage outlasts the delays between all of the client's attempts.
+        createService("sleep 2; touch ready; sleep 60", List.of("test", "-e", "ready"), 30);
+        ServiceSpec spec = createSpec(
+                "client", "test -e ready && touch connected && sleep 60", List.of("test", "-e", "connected"), 30);
+        try (Service client = new Service("", spec, List.of(service), launcher, tasks, recorder)) {
+            tasks.startTask(service::ensureRunning);
+
+            client.ensureRunning();
+
+            assertThat(recorder.events).contains(new ServiceReady("client"));
+        }
+    }
+
+    @Test
     void shouldReportProcessThatNeverBecomesReady() {
         createService("sleep 60", List.of(), 1);
         assertThatThrownBy(service::ensureRunning)
@@ -117,13 +132,18 @@ class SupervisorTest {
     private void createService(String script, List<String> readinessCommand, int startTimeoutSeconds) {
         directory = new RunDirectory(root.resolve("run"));
         launcher = new EngineLauncher(root, directory, Sandbox.UNCONFINED, 8);
-        ServiceSpec spec = new ServiceSpec(
-                "store",
+        ServiceSpec spec = createSpec("store", script, readinessCommand, startTimeoutSeconds);
+        service = new Service("", spec, List.of(), launcher, tasks, recorder);
+    }
+
+    private static ServiceSpec createSpec(
+            String name, String script, List<String> readinessCommand, int startTimeoutSeconds) {
+        return new ServiceSpec(
+                name,
                 List.of("sh", "-c", script),
                 Map.of(),
                 readinessCommand,
                 false,
                 Duration.ofSeconds(startTimeoutSeconds));
-        service = new Service("", spec, List.of(), launcher, tasks, recorder);
     }
 }
