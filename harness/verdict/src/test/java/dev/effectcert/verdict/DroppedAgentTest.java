@@ -96,6 +96,21 @@ class DroppedAgentTest {
         assertThat(Judge.judgeEvidence(evidence).outcome()).isNotEqualTo(Outcome.PASS);
     }
 
+    @Test
+    void shouldExplainRepeatByCrashOnClockOfItsAgent() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        lostCell.startExperiment(CellScript.createExperiment(ActionKind.CRASH_HOST))
+                .sendEffect(A, "first")
+                .crashOwner()
+                .restartOwner()
+                .sendEffect(B, "second")
+                .endExperiment();
+        survivors.forEach(DroppedAgentTest::recordDrop);
+        startSingle(survivors.getFirst()).endExperiment();
+
+        assertThat(judgeOutcome()).isEqualTo(Outcome.PASS);
+    }
+
     private void startRun(Guarantee guarantee) {
         history = CellScript.createHistory(guarantee, 1);
         survivors = List.of(new CellScript(history, 0), new CellScript(history, 1));
