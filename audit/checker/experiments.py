@@ -55,21 +55,21 @@ def check_pass_needs_every_point(_history: History, run: Run) -> Iterator[str]:
     if not bases:
         yield "pass, although no trace was planned"
     first_points = [
-        (experiment | {"injections": []}, experiment["injections"][0]["point"])
+        (experiment["workflow"], experiment["injections"][0]["point"])
         for experiment in _list_required_experiments(run).values()
     ]
     for base in bases:
         point_lists = (_list_tested_points(trace) for trace in traces if trace["base"] == base)
-        if not any(all((base, point) in first_points for point in points) for points in point_lists):
+        if not any(all((base["workflow"], point) in first_points for point in points) for points in point_lists):
             yield f"pass, although no trace of {base} has a required experiment at each point"
 
 
 def _list_tested_points(trace: JsonObject) -> list[JsonObject]:
-    """A 2-step workflow is tested at every point, and a longer one at its middle step."""
+    """A 2-step workflow is tested at every point that must recur, and a longer one at those of its middle step."""
     workflow = trace["base"]["workflow"]
-    return [
-        point for point in trace["points"] if workflow["stepCount"] == 2 or point["step"] == workflow["firstTestedStep"]
-    ]
+    optional_points = trace.get("backgroundPoints", [])
+    points = (point for point in trace["points"] if point not in optional_points)
+    return [point for point in points if workflow["stepCount"] == 2 or point["step"] == workflow["firstTestedStep"]]
 
 
 def check_experiment_counts(_history: History, run: Run) -> Iterator[str]:

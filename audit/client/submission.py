@@ -12,7 +12,7 @@ LONG_STEP_COUNT = 6500
 SHORT_STEP_COUNT = 1700
 MINIMUM_PROVEN_RACES = 10
 # These actions together have an experiment at every point, and refuse attempts in every way.
-EVERY_POINT_FILTER = "submit the workflow|answer (429|503)|close the connection"
+EVERY_POINT_FILTER = "submit the workflow|drop the message|answer (429|503)|close the connection"
 
 
 def format_engine_name(variant: Variant) -> str:

@@ -37,10 +37,10 @@ class CellChecksTest(HistoryTestCase):
         self.require_experiment(experiment)
         add_experiment_attempt(self.passed, experiment, events, agent, cell=2 + agent)
 
-    def add_trace(self, points):
+    def add_trace(self, points, **fields):
         change_workload(self.passed, experiment_percent=100)
         add_event(self.passed, "TracesPlanned", {"bases": [BASE]}, cell=1)
-        add_event(self.passed, "WorkflowTraced", {"trace": {"base": BASE, "points": points}}, cell=1)
+        add_event(self.passed, "WorkflowTraced", {"trace": {"base": BASE, "points": points} | fields}, cell=1)
 
     def drop_cell_agent(self):
         add_event(self.passed, "AgentDropped", {"agent": CELL_AGENT})
@@ -91,6 +91,11 @@ class CellChecksTest(HistoryTestCase):
         self.add_attempt()
         self.assert_violations("check_pass_needs_every_point")
         self.add_attempt(experiment=BASE | {"injections": [{"point": REPLY}]})
+        self.assert_violations()
+
+    def test_accepts_pass_without_required_experiment_at_background_point(self):
+        self.add_trace([GATE, REPLY], backgroundPoints=[REPLY])
+        self.add_attempt()
         self.assert_violations()
 
     def test_reports_experiment_that_is_counted_twice(self):
