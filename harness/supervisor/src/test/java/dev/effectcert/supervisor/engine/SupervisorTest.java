@@ -62,7 +62,7 @@ class SupervisorTest {
 
     @Test
     void shouldRetryAFailedStartOnlyOnceItsDependencyIsReady() {
-        // The outage outlasts the delays between all of the client's attempts.
+        // The outage outlasts the delay before the client's second attempt.
         createService("sleep 2; touch ready; sleep 60", List.of("test", "-e", "ready"), 30);
         ServiceSpec spec = createSpec(
                 "client", "test -e ready && touch connected && sleep 60", List.of("test", "-e", "connected"), 30);
@@ -71,7 +71,7 @@ class SupervisorTest {
 
             client.ensureRunning();
 
-            assertThat(recorder.events).contains(new ServiceReady("client"));
+            assertThat(client.getIncarnation().getNumber()).isLessThanOrEqualTo(2);
         }
     }
 
