@@ -44,6 +44,10 @@ The experiments follow from the traces, so runs were compared by their points. A
 In the odd run, a heartbeat fell between a 503 and its retry, 100 ms later, in all three traced workflows. Intersecting runs only makes such an
 event rarer. Where a retry passes no gate, shapes that also preceded the fault are now ignored.
 
+Whole sets were later compared too, by enumerating the stored traces of two runs of each engine with one enumerator and seed. The sets were
+equal for db-scheduler (2,298 experiments, without capabilities), Quartz (6,762), BullMQ (1,598) and pg-boss (1,176). The earlier run of each
+pair has no `backgroundPoints`, so whether an experiment at such a point is required was not compared.
+
 ## A lockstep race can hide an unguarded takeover
 
 The first race of polls released all requests in rounds. On an engine whose recovery writes without a condition, both rescuers took the

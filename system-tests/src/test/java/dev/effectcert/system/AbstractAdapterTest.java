@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The subclasses reproduce the table in docs/real-engines.md. Each of the longest runs has its own subclass, because JUnit
+ * The subclasses run the configurations in docs/real-engines.md. Each of the longest runs has its own subclass, because JUnit
  * starts a second test of a class only once a thread is idle.
  */
 @Tag("adapters")
