@@ -48,7 +48,7 @@ public final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--cells",
             paramLabel = "N",
-            description = "The most cells on which experiments run. Default: 4 for each core, as memory allows.")
+            description = "The most cells on which experiments run. Default: 8 for each core, as memory allows.")
     @Nullable
     Integer maxCellCount;
 
