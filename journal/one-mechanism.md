@@ -29,6 +29,8 @@ The choice costs time on a small machine. Processor seconds of the reference eng
 | Also only C1 in the coordinator, less compilation in the store, and the catalog's order | 33 | 17 | 29 | 29 | 9 | 117 | 67 |
 | Scripts on pairs, directly after that run | 17 | 7 | 21 | 24 | 9 | 78 | 50 |
 
+In a quieter minute, with the deferral below, the run took 44 s and the sum was 67. A profile of the agent was flat: no method took 1%.
+
 We had guessed that cells, which mostly wait, would be nearly free. On 2 cores the run is bound by processor time, so the roofline is half the sum.
 The target of 40 s needs a sum below 70, and the harness's own processes take 67 of that.
 
@@ -38,6 +40,7 @@ The target of 40 s needs a sum below 70, and the harness's own processes take 67
 | No idle baseline if the run has only scenarios | One heartbeat time for each cell: 1.75 s for the reference engine and 8 s for Quartz, by calculation |
 | RocksDB's library unpacked by the build | A store's processor time fell from 1.7 to 1.3 s |
 | Only C1 in the coordinator of `quick` | Its compiler threads fell from 8.1 to 1.9 s |
+| Deferring records that no response awaits by up to 100 ms, to share batches | The witnesses fell from 26.0 s to 22.5 s in two runs, which is 3% of the sum. Dropped, since a crashed agent would lose more records |
 | The catalog's order, longest first | Not measured. Before it, a 6 s scenario was among the last four to start |
 
 Real engines gained little. On 4 such cores, the time outside the load and the quiet window was 63 s for db-scheduler, 82 s for DBOS, 87 s for Quartz, 147 s for Temporal

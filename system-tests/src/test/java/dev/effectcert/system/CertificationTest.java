@@ -24,19 +24,19 @@ class CertificationTest {
 
     @Test
     void shouldPassReferenceEngineReproducibly() throws Exception {
-        String options = "--engine reference --profile quick --seed 1";
-        CommandProcess run = runCommand(directory, "run --output first " + options, 0);
-        Verdict first = readVerdict(directory.resolve("first"));
+        String options = ReferenceRun.OPTIONS;
+        ReferenceRun run = ReferenceRun.getSharedRun();
+        Verdict first = readVerdict(run.outputDirectory());
 
-        assertThat(run.readStdout()).startsWith("pass: exactly-once").contains("Harness time");
+        assertThat(run.stdout()).startsWith("pass: exactly-once").contains("Harness time");
         assertThat(first.outcome()).isEqualTo(Outcome.PASS);
         assertThat(first.certifying()).isFalse();
         assertThat(first.counts().effects())
                 .isEqualTo(Profiles.load(Profiles.QUICK).steps());
-        assertThat(directory.resolve("first").toFile().list())
+        assertThat(run.outputDirectory().toFile().list())
                 .contains("verdict.json", "report.html", "junit.xml", "evidence", "logs")
                 .doesNotContain("lab");
-        runCommand(directory, "verify first", 0);
+        runCommand(run.outputDirectory().getParent(), "verify out", 0);
 
         runCommand(directory, "run --output second " + options, 0);
         Verdict second = readVerdict(directory.resolve("second"));
@@ -53,7 +53,9 @@ class CertificationTest {
     @Test
     void shouldExitWithOneAndNameTheReasonOfAFailure() throws Exception {
         CommandProcess run = runCommand(
-                directory, "run --profile quick --seed 2 --output out --engine reference:read-then-write-claim", 1);
+                directory,
+                "run --fail-fast --profile quick --seed 2 --output out --engine reference:read-then-write-claim",
+                1);
 
         assertThat(run.readStdout()).startsWith("fail: exactly-once").contains(Reason.REPEATED_EFFECT.getCode());
         runCommand(directory, "verify out", 0);

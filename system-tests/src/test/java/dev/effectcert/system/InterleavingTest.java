@@ -1,6 +1,5 @@
 package dev.effectcert.system;
 
-import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.Phase;
@@ -23,7 +22,6 @@ import dev.effectcert.plan.Profile;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.ExperimentResult;
 import dev.effectcert.verdict.history.Recorded;
-import java.nio.file.Path;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +30,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,9 +39,8 @@ class InterleavingTest {
     private static RunEvidence evidence;
 
     @BeforeAll
-    static void runReferenceEngine(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-        runCommand(directory, "run --engine reference --profile quick --seed 5 --output out", 0);
-        evidence = new RunEvidence(directory.resolve("out"));
+    static void readReferenceRun() throws Exception {
+        evidence = new RunEvidence(ReferenceRun.getSharedRun().outputDirectory());
     }
 
     @Test
