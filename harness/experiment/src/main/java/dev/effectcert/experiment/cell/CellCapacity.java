@@ -3,6 +3,7 @@ package dev.effectcert.experiment.cell;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.supervisor.Machine;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Decides how many cells one run may have on this agent, and how many may work at once. Neither changes which
@@ -21,6 +22,9 @@ public final class CellCapacity {
     private static final int CORES_PER_STARTING_CELL = 4;
     // Its usage cannot be measured yet, so it is charged that of a heavy engine.
     private static final long BYTES_PER_STARTING_CELL = 512 << 20;
+    // An agent aborts its runs below 256 MiB, and logs keep growing.
+    private static final long RESERVED_DISK_BYTES = 384 << 20;
+    private static final long DISK_BYTES_PER_STARTING_CELL = 48 << 20;
     // Scheduling delays, which are noise for every deployment, grow quickly with less idle time than this.
     private static final double MIN_IDLE_SHARE_FOR_JOB = 0.1;
     // A cell costs memory and polls until the seal, so one is added only if there is lasting room for its work.
@@ -37,6 +41,7 @@ public final class CellCapacity {
     private final int maxCellCount;
     private final Machine machine;
     private final DoubleSupplier sandboxUsage;
+    private final LongSupplier freeDiskBytes;
     private final DoubleSupplier loadMeter;
     private double meanLoad;
     private boolean hasLabStalled;
@@ -44,10 +49,11 @@ public final class CellCapacity {
     private volatile Phase phase = Phase.RACES;
 
     /** {@code sandboxUsage} gives the largest share of any resource limit that the run's processes use. */
-    public CellCapacity(int maxCellCount, Machine machine, DoubleSupplier sandboxUsage) {
+    public CellCapacity(int maxCellCount, Machine machine, DoubleSupplier sandboxUsage, LongSupplier freeDiskBytes) {
         this.maxCellCount = maxCellCount;
         this.machine = machine;
         this.sandboxUsage = sandboxUsage;
+        this.freeDiskBytes = freeDiskBytes;
         loadMeter = machine.createLoadMeter();
     }
 
@@ -100,15 +106,14 @@ public final class CellCapacity {
     /** Before the load, every experiment waits for the traces. After it, waiting would help no other phase. */
     private int getMinBusyCount() {
         return switch (phase) {
-            case SCENARIOS -> Math.max(MIN_SCENARIO_CELLS, machine.getCoreCount());
+            case SCENARIOS -> MIN_SCENARIO_CELLS;
             case HEALING -> machine.getCoreCount();
-            default -> getMaxStartingCount();
+            default -> Math.min(getMaxStartingCount(), MIN_SCENARIO_CELLS);
         };
     }
 
     /** Returns whether a cell may join {@code liveCount} others, of which {@code startingCount} are not ready yet. */
     boolean admitsCell(int liveCount, int startingCount) {
-
         return liveCount < maxCellCount
                 && startingCount < getMaxStartingCount()
                 && (liveCount < getMinBusyCount() || meanLoad < computeLoadLimit(MIN_MEAN_IDLE_SHARE_FOR_CELL))
@@ -129,6 +134,7 @@ public final class CellCapacity {
 
     private boolean hasRoom(int startingCount) {
         return machine.measureAvailableBytes() - (startingCount + 1) * BYTES_PER_STARTING_CELL > reservedBytes
+                && freeDiskBytes.getAsLong() - (startingCount + 1) * DISK_BYTES_PER_STARTING_CELL > RESERVED_DISK_BYTES
                 && sandboxUsage.getAsDouble() < MAX_LIMIT_USAGE
                 && machine.measureDescriptorUsage()
                         < (phase == Phase.HEALING ? MAX_DESCRIPTOR_USAGE_AFTER_LOAD : MAX_LIMIT_USAGE);

@@ -50,7 +50,7 @@ public final class Experiments implements AutoCloseable {
         this.proxy = proxy;
         this.directory = directory;
         this.sandbox = sandbox;
-        capacity = new CellCapacity(maxCellCount, Machine.CURRENT, sandbox::getUsageShare);
+        capacity = new CellCapacity(maxCellCount, Machine.CURRENT, sandbox::getUsageShare, directory::measureFreeBytes);
         scheduler = new ExperimentScheduler(
                 context.share().run(),
                 context.plan().getScenarios(),

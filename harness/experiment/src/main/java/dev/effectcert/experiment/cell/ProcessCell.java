@@ -86,7 +86,8 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     /** Must precede {@link #startProcesses}. */
     void enableClockShifts(Path library, ClockMode mode) {
-        clocks = new CellClocks(launcher.enableClockShifts(library, mode), getRecorder());
+        clocks = new CellClocks(
+                launcher.enableClockShifts(library, mode == ClockMode.WALL_AND_MONOTONIC), getRecorder());
     }
 
     /** Blocks until the services and the hosts are ready. */

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class CellCapacityTest {
     private final FakeMachine machine = new FakeMachine();
     private double sandboxUsage;
-    private final CellCapacity capacity = new CellCapacity(20, machine, () -> sandboxUsage);
+    private long freeDiskMib = 100_000;
+    private final CellCapacity capacity = new CellCapacity(20, machine, () -> sandboxUsage, () -> freeDiskMib << 20);
 
     @Test
     void shouldRefuseMachineThatFitsNoCell() {
@@ -34,6 +35,23 @@ class CellCapacityTest {
         assertThat(capacity.admitsCell(10, 0)).isTrue();
         sandboxUsage = 0.5;
         assertThat(capacity.admitsCell(10, 0)).isFalse();
+    }
+
+    @Test
+    void shouldNotFillTheDisk() {
+        freeDiskMib = 450;
+
+        assertThat(capacity.admitsCell(1, 0)).isTrue();
+        assertThat(capacity.admitsCell(2, 1)).isFalse();
+    }
+
+    @Test
+    void shouldAddNoMoreThanTheMinimumOfScenarioCellsOnBusyMachine() {
+        capacity.setPhase(Phase.SCENARIOS);
+        assertThat(capacity.computeBusyLimit(6)).isEqualTo(14);
+
+        machine.processorLoad = 0.95;
+        assertThat(capacity.computeBusyLimit(6)).isEqualTo(6);
     }
 
     @Test

@@ -111,7 +111,7 @@ class CellPoolTest {
             CellPool pool = new CellPool(
                     0,
                     this::exchangeJobs,
-                    new CellCapacity(maxCellCount, new FakeMachine(), () -> 0),
+                    new CellCapacity(maxCellCount, new FakeMachine(), () -> 0, () -> Long.MAX_VALUE),
                     () -> {
                         cells.add(new FakeMember());
                         return cells.getLast();

@@ -1,6 +1,5 @@
 package dev.effectcert.supervisor.clock;
 
-import dev.effectcert.plan.experiment.ClockMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -25,15 +24,15 @@ public final class ProcessClocks {
 
     private final Path directory;
     private final Path stagingDirectory;
-    private final ClockMode mode;
+    private final boolean shiftsMonotonic;
     private final Path libraryCopy;
     private final Set<String> shiftedProcesses = ConcurrentHashMap.newKeySet();
 
     /** {@code directory} must be readable by the processes, and {@code stagingDirectory} must be outside their sandbox. */
-    public ProcessClocks(Path library, Path directory, Path stagingDirectory, ClockMode mode) {
+    public ProcessClocks(Path library, Path directory, Path stagingDirectory, boolean shiftsMonotonic) {
         this.stagingDirectory = stagingDirectory;
         this.directory = directory;
-        this.mode = mode;
+        this.shiftsMonotonic = shiftsMonotonic;
         libraryCopy = directory.resolve("libfaketime.so");
         try {
             replaceFile(libraryCopy, Libfaketime.readConfiguredCopy(library));
@@ -51,7 +50,7 @@ public final class ProcessClocks {
             replaceFile(getOffsetFile(processName), new byte[0]);
         }
         // Some runtimes never wake from a sleep on a shifted monotonic clock, so a restarted process gets the real one.
-        boolean fakesMonotonic = mode == ClockMode.WALL_AND_MONOTONIC && !isShifted;
+        boolean fakesMonotonic = shiftsMonotonic && !isShifted;
         // libc's malloc then replaces jemalloc, whose initialization deadlocks with libfaketime's, as in Debian's
         // Redis.
         environment.put("LD_PRELOAD", libraryCopy + ":" + environment.getOrDefault("LD_PRELOAD", "") + ":libc.so.6");

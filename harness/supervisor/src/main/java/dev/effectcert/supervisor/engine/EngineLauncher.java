@@ -1,6 +1,5 @@
 package dev.effectcert.supervisor.engine;
 
-import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.manifest.Placeholders;
@@ -46,8 +45,8 @@ public final class EngineLauncher implements AutoCloseable {
     }
 
     /** Preloads the libfaketime {@code library} into each process that starts from now on. */
-    public ProcessClocks enableClockShifts(Path library, ClockMode mode) {
-        ProcessClocks openedClocks = runDirectory.openClocks(library, mode);
+    public ProcessClocks enableClockShifts(Path library, boolean shiftsMonotonic) {
+        ProcessClocks openedClocks = runDirectory.openClocks(library, shiftsMonotonic);
         clocks = openedClocks;
         return openedClocks;
     }

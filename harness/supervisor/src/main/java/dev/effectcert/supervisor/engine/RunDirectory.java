@@ -1,6 +1,5 @@
 package dev.effectcert.supervisor.engine;
 
-import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.sandbox.Isolation;
@@ -124,8 +123,12 @@ public final class RunDirectory implements AutoCloseable {
         PathUtils.deleteDirectory(root);
     }
 
-    ProcessClocks openClocks(Path library, ClockMode mode) {
-        return new ProcessClocks(library, data, root, mode);
+    public long measureFreeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
+    ProcessClocks openClocks(Path library, boolean shiftsMonotonic) {
+        return new ProcessClocks(library, data, root, shiftsMonotonic);
     }
 
     Path createDataDirectory(String processName) {

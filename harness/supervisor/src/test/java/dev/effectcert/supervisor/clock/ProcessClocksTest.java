@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.effectcert.plan.experiment.ClockMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,10 +41,10 @@ class ProcessClocksTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"WALL, 24, 24 False", "WALL, -1, -1 False", "WALL_AND_MONOTONIC, 24, 24 True"})
-    void shouldShiftTheClocksOfItsModeAndProveIt(ClockMode mode, int offsetHours, String expectedOutput)
+    @CsvSource({"false, 24, 24 False", "false, -1, -1 False", "true, 24, 24 True"})
+    void shouldShiftTheClocksOfItsModeAndProveIt(boolean shiftsMonotonic, int offsetHours, String expectedOutput)
             throws IOException {
-        ProcessClocks clocks = openClocks(mode);
+        ProcessClocks clocks = openClocks(shiftsMonotonic);
         ProcessBuilder builder = new ProcessBuilder("python3", "-c", SCRIPT);
         clocks.extendEnvironment("host", builder.environment());
         Process process = startScript(builder);
@@ -59,7 +58,7 @@ class ProcessClocksTest {
 
     @Test
     void shouldProveNothingForAProcessWithoutTheLibrary() throws IOException {
-        ProcessClocks clocks = openClocks(ClockMode.WALL);
+        ProcessClocks clocks = openClocks(/* shiftsMonotonic= */ false);
         clocks.setOffset("host", Duration.ofDays(1));
 
         Process process = startScript(new ProcessBuilder("python3", "-c", SCRIPT));
@@ -68,9 +67,9 @@ class ProcessClocksTest {
         assertThat(clocks.hasSeenOffset("host")).isFalse();
     }
 
-    private ProcessClocks openClocks(ClockMode mode) {
+    private ProcessClocks openClocks(boolean shiftsMonotonic) {
         assumeTrue(Libfaketime.findLibrary().isPresent(), "libfaketime is not installed");
-        return new ProcessClocks(Libfaketime.findLibrary().orElseThrow(), directory, directory, mode);
+        return new ProcessClocks(Libfaketime.findLibrary().orElseThrow(), directory, directory, shiftsMonotonic);
     }
 
     private Process startScript(ProcessBuilder builder) throws IOException {
