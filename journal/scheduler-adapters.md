@@ -45,6 +45,11 @@ before its effect, with only a plain read to do, so submissions waiting for the 
 | `lock_timeout` | Not tried. Quartz rolls back and sleeps for 1 s after it, in lockstep races too |
 | One connection for transactions that take the lock, and another pool for the check-in (chosen) | A faulty node has one waiting session instead of up to 8 |
 
+The second pool had a cost of its own. After an outage of 30 s, HikariCP's backoff reconnects each pool at another time within 5 s. A node
+claimed a step through one pool while its check-in still waited for the other, and another node recovered it. The step ran twice in 2 of 8
+replays, which were rightly `blocked`. A claim now waits until the check-in's pool has a connection, and 12 of 12 replays had no repeat. Quartz itself
+can still claim before its first check-in after an outage, so the window is smaller and not closed.
+
 ## db-scheduler at 200 hosts
 
 Each row includes the changes above it.

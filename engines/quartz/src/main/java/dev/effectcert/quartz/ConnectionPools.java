@@ -15,7 +15,7 @@ import org.quartz.utils.ConnectionProvider;
  *     waiting session of a paused or partitioned node blocks the cluster for one {@code idle_in_transaction_session_timeout}.
  * @param queryPool for the check-in and the adapter's own statements, which must not queue behind those transactions
  */
-record ConnectionPools(DataSource lockPool, DataSource queryPool) implements ConnectionProvider {
+record ConnectionPools(DataSource lockPool, HikariDataSource queryPool) implements ConnectionProvider {
     /** The class of the thread that checks in is private to Quartz. */
     private static final String CHECKIN_THREAD_SUFFIX = "_ClusterManager";
 
@@ -28,8 +28,15 @@ record ConnectionPools(DataSource lockPool, DataSource queryPool) implements Con
 
     @Override
     public Connection getConnection() throws SQLException {
-        return (Thread.currentThread().getName().endsWith(CHECKIN_THREAD_SUFFIX) ? queryPool : lockPool)
-                .getConnection();
+        if (Thread.currentThread().getName().endsWith(CHECKIN_THREAD_SUFFIX)) {
+            return queryPool.getConnection();
+        }
+        // After an outage the pools reconnect up to 5 s apart. A single pool would not let a node claim before it can
+        // check in.
+        if (queryPool.getHikariPoolMXBean().getTotalConnections() == 0) {
+            queryPool.getConnection().close();
+        }
+        return lockPool.getConnection();
     }
 
     @Override
