@@ -47,7 +47,7 @@ before its effect, with only a plain read to do, so submissions waiting for the 
 
 The second pool had a cost of its own. After an outage of 30 s, HikariCP's backoff reconnects each pool at another time within 5 s. A node
 claimed a step through one pool while its check-in still waited for the other, and another node recovered it. The step ran twice in 2 of 8
-replays, which were rightly `blocked`. A claim now waits until the check-in's pool has a connection, and 12 of 12 replays had no repeat. Quartz itself
+replays, which were rightly `blocked`. A claim now waits until the check-in's pool has a connection, and 18 of 18 replays had no repeat. Quartz itself
 can still claim before its first check-in after an outage, so the window is smaller and not closed.
 
 ## db-scheduler at 200 hosts
