@@ -34,6 +34,11 @@ public interface Action {
     /** Called, whatever the status was, until it returns true: the fault has then ended and is recorded. */
     boolean healAction();
 
+    /** Returns whether the healing has let the host continue. Its health check may still be pending. */
+    default boolean isReverted() {
+        return true;
+    }
+
     /** Returns false if the executions at their gates must continue into the fault, as soon as it is confirmed. */
     default boolean holdsOwners() {
         return true;

@@ -19,6 +19,11 @@ record ProcessFault(CellFault fault, boolean holdsOwners) implements Action {
     }
 
     @Override
+    public boolean isReverted() {
+        return fault.isReverted();
+    }
+
+    @Override
     public boolean healAction() {
         // getNow throws if the target did not start again.
         return fault.healFault().thenApply(_ -> true).getNow(false);

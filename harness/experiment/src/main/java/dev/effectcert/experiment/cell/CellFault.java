@@ -13,6 +13,9 @@ public interface CellFault {
      */
     CompletableFuture<Boolean> getApplication();
 
+    /** Returns whether the end of the fault is recorded. */
+    boolean isReverted();
+
     /** Reverts the fault after its application, and completes once its targets are ready. Idempotent. */
     CompletableFuture<?> healFault();
 }

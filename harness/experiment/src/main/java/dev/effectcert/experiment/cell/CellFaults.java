@@ -120,6 +120,12 @@ final class CellFaults {
         }
 
         @Override
+        public boolean isReverted() {
+            return application.isDone()
+                    && application.join().map(ActiveFault::isReverted).orElse(true);
+        }
+
+        @Override
         public synchronized CompletableFuture<?> healFault() {
             if (healing == null) {
                 healing = tasks.forkTask(() -> Waits.awaitResult(application).ifPresent(ActiveFault::healFault));

@@ -41,6 +41,10 @@ public final class ActiveFault {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
+    public boolean isReverted() {
+        return !log.isActive(fault.id());
+    }
+
     /** Reverts the fault, and waits until its targets are running and healthy. */
     public void healFault() {
 

@@ -36,6 +36,10 @@ public final class FaultLog {
         return activeCount > 0;
     }
 
+    synchronized boolean isActive(int fault) {
+        return states.get(fault) == State.STARTED || states.get(fault) == State.LANDED;
+    }
+
     public synchronized int getLandedCount() {
         return landedCount;
     }

@@ -35,6 +35,7 @@ final class ActiveInjection {
         FINISHED
     }
 
+    /** {@code age} counts from the resumption of the displaced owner. */
     private record HeldAck(PendingResponse response, Stopwatch age) {}
 
     private final int index;
@@ -157,8 +158,9 @@ final class ActiveInjection {
         if (state == State.HEALING && action.healAction()) {
             enterState(State.OBSERVING);
         }
-        if (successorAck != null
-                && !isUnreleased()
+        if (successorAck != null && (isUnreleased() || !action.isReverted())) {
+            successorAck.age().restart();
+        } else if (successorAck != null
                 && successorAck.age().hasReached(context.times().getSettleTime())) {
             successorAck.response().sendResponse();
             successorAck = null;

@@ -77,6 +77,7 @@ final class FakeCell implements Cell, Interception {
     CompletableFuture<Boolean> faultApplication = CompletableFuture.completedFuture(true);
     CompletableFuture<Boolean> clockShift = CompletableFuture.completedFuture(true);
     int connectionCount = 2;
+    boolean isFaultReverted = true;
     boolean isCompleted;
     private long messageCount;
 
@@ -207,6 +208,11 @@ final class FakeCell implements Cell, Interception {
             @Override
             public CompletableFuture<Boolean> getApplication() {
                 return faultApplication;
+            }
+
+            @Override
+            public boolean isReverted() {
+                return isFaultReverted;
             }
 
             @Override

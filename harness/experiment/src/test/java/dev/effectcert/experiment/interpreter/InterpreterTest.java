@@ -348,6 +348,9 @@ class InterpreterTest {
         cell.advanceClock(1900);
         FakeCell.Response ack = cell.storeEffect(1, 0);
 
+        cell.isFaultReverted = false;
+        cell.advanceClock(200);
+        cell.isFaultReverted = true;
         cell.advanceClock(240);
         assertThat(cell.calls).contains("heal pause 0");
         assertThat(List.of(gate.state, ack.state)).containsExactly("sent", "held");
