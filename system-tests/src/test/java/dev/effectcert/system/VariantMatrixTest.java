@@ -32,7 +32,8 @@ class VariantMatrixTest {
     @ParameterizedTest
     @MethodSource("listVariants")
     void shouldGiveExpectedVerdictWithFindingsThatMatchGroundTruth(String variant) throws Exception {
-        CommandProcess selftest = runCommand(directory, "selftest --keep --output out --variants " + variant, 0);
+        CommandProcess selftest =
+                runCommand(directory, "selftest --fail-fast --keep --output out --variants " + variant, 0);
         assumeFalse(selftest.readStderr().contains("needs libfaketime"), "libfaketime is not installed");
 
         assertThat(selftest.readStdout()).contains(variant, "1 of 1 runs gave the expected result");

@@ -2,6 +2,7 @@ package dev.effectcert.cli.selftest;
 
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.protocol.config.YamlFiles;
+import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
@@ -49,6 +50,13 @@ record Expectation(
     boolean matchesVerdict(Verdict verdict) {
         return verdict.outcome() == outcome
                 && (requirement == null || verdict.getResult(requirement).reason() == reason);
+    }
+
+    /** A provisional violation names no requirement. A repeat in a cell is in no race, and need not be in a branch. */
+    boolean isMetBy(Finding violation) {
+        return violation.reason() == reason
+                && requirement != Requirement.PARALLEL_BRANCHES
+                && (requirement != Requirement.EXCLUSIVE_CLAIM || violation.cell() == null);
     }
 
     String formatResult() {

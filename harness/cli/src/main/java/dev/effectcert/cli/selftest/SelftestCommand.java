@@ -16,6 +16,7 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.supervisor.clock.Libfaketime;
+import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,6 +77,9 @@ public final class SelftestCommand implements Callable<Integer> {
 
     @Option(names = "--keep", description = "Keeps the output of expected runs too.")
     boolean keepsAllOutput;
+
+    @Option(names = "--fail-fast", description = "Ends a run early once it shows its expected violation.")
+    boolean failsFast;
 
     @Option(names = "--json", description = "Prints one JSON object instead of the matrix.")
     boolean printsJson;
@@ -164,8 +168,13 @@ public final class SelftestCommand implements Callable<Integer> {
                     .runExperiment(experiment.get(), directory);
         }
         LabSize size = LabSize.chooseSize(plan, Runtime.getRuntime().availableProcessors(), null, null);
-        return new LocalRun(RunIds.generateId(), options, plan, size, directory)
-                .executeRun(SigningKey.generate(), _ -> {});
+        LocalRun run = new LocalRun(RunIds.generateId(), options, plan, size, directory);
+        return run.executeRun(SigningKey.generate(), progress -> {
+            Finding violation = progress.provisionalViolation();
+            if (failsFast && violation != null && expectation.isMetBy(violation)) {
+                run.failFast(progress);
+            }
+        });
     }
 
     private SelftestReport.Trial runTrial(Expectation expectation, long seed) throws IOException, InterruptedException {
