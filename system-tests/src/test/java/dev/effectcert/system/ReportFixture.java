@@ -16,6 +16,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.Experiment;
@@ -70,6 +71,18 @@ final class ReportFixture {
                 .toList();
         Bundle evidence = BundleWriter.writeRecords(
                 directory.resolve("evidence"), describeRun(), Map.of(new StreamId(0, 0, 0), records));
+        return writeJudgedReport(directory, evidence, verdictEditor);
+    }
+
+    /** Reports on a recorded effectively-once run, because a requirement is met only with complete evidence. */
+    static String writeRecordedPass(Path directory) throws IOException {
+        ArchiveExtractor.extractArchive(
+                Path.of("../harness/cli/src/test/fixtures/0.3.0-pass.tar.gz"), directory, Long.MAX_VALUE);
+        return writeJudgedReport(directory, RunOutput.openEvidence(directory), _ -> {});
+    }
+
+    private static String writeJudgedReport(Path directory, Bundle evidence, Consumer<ObjectNode> verdictEditor)
+            throws IOException {
         ObjectNode verdict = Json.MAPPER.valueToTree(Judge.judgeEvidence(evidence));
         verdictEditor.accept(verdict);
         RunOutput.writeFiles(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
+import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
+import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
@@ -45,6 +47,7 @@ import org.openqa.selenium.WebElement;
 class ReportPageTest {
     private static final Sender OWNER = new Sender(0, 1);
     private static final Sender RIVAL = new Sender(1, 1);
+    private static final int NO_RACE = -1;
 
     @TempDir
     Path directory;
@@ -72,6 +75,7 @@ class ReportPageTest {
                     "document.querySelectorAll('details').forEach(details => details.open = true)");
             browser.awaitText(":target", "last response " + Formats.quoteText(MARKUP));
             browser.awaitText("#evidence-complete", "log: " + MARKUP);
+            assertThat(browser.driver.findElements(By.id("race-control"))).isEmpty();
             assertThat(browser.driver.executeScript("return performance.getEntriesByType('resource').length"))
                     .isEqualTo(0L);
             assertThat(browser.listConsoleMessages()).isEmpty();
@@ -187,6 +191,52 @@ class ReportPageTest {
 
             browser.awaitText("header", "with no quiet window");
             browser.awaitText("main", "No such module");
+        }
+    }
+
+    @Test
+    void shouldCountEveryLostDispatch() throws IOException {
+        ReportFixture fixture = new ReportFixture().addEvents(createAttempt(0));
+        for (int dispatch = 0; dispatch < 34; dispatch++) {
+            fixture.addEvents(
+                    new Dispatched(0, dispatch, RIVAL.host(), NO_RACE),
+                    new ClaimReported(0, dispatch, RIVAL, false, false));
+        }
+        String url = fixture.addEvents(createAttempt(1)).writeReport(directory, _ -> {});
+
+        try (Browser browser = new Browser(directory)) {
+            browser.driver.get(url);
+
+            browser.awaitText("#first-finding .wide", "lost ×34");
+        }
+    }
+
+    @Test
+    void shouldClaimOnlyCompletionForPausedStepsThatRanTwice() throws IOException {
+        String url = ReportFixture.writeRecordedPass(directory.resolve("run"));
+
+        try (Browser browser = new Browser(directory)) {
+            browser.driver.get(url);
+
+            assertThat(browser.driver.getPageSource()).contains("through a pause of");
+            browser.awaitText(
+                    "#requirements",
+                    "pause-recovery met Enough pauses hit a step in flight, and the workflows of those steps completed.");
+        }
+    }
+
+    @Test
+    void shouldCountOneEffectForExecutionsThatShareADeliveryId() throws IOException {
+        String url = new ReportFixture()
+                .addEvents(
+                        new Attempt(0, OWNER, "step", "delivery", "first", ""),
+                        new Attempt(0, RIVAL, "step", "delivery", "second", ""))
+                .writeReport(directory, _ -> {});
+
+        try (Browser browser = new Browser(directory)) {
+            browser.driver.get(url);
+
+            browser.awaitText(".counts", "\n1\neffects (delivery ids)\n2\nattempts");
         }
     }
 

@@ -8,6 +8,7 @@ import dev.effectcert.report.text.FindingHistory;
 import dev.effectcert.report.text.LogExcerpt;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Status;
@@ -123,10 +124,14 @@ public record HtmlReport(
         return page.toString();
     }
 
+    /** Omits the requirements that only refer to {@code evidence-complete}, because their sections would be identical. */
     private static List<RequirementResult> listResultsWithFindings(Verdict verdict) {
         return verdict.requirements().stream()
                 .filter(result -> result.status() != Status.INAPPLICABLE
-                        && !result.findings().isEmpty())
+                        && result.findings().stream()
+                                .anyMatch(finding -> finding.reason() != Reason.EVIDENCE_INCOMPLETE
+                                        || finding.step() != null
+                                        || !finding.records().isEmpty()))
                 .sorted(Comparator.comparing(RequirementResult::reason))
                 .toList();
     }
