@@ -1,0 +1,15 @@
+name: correct-first-commit-wins
+guarantee: exactly-once
+files: [second_set]
+capabilities: [parallel-branches]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [python3, -m, second_set, engines.correct_first_commit_wins, host]
+services:
+  - name: store
+    command: [python3, -m, second_set, engines.correct_first_commit_wins, store]
+    claimLink: true

@@ -1,0 +1,14 @@
+name: correct-step-handoff
+guarantee: effectively-once
+files: [second_set]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [python3, -m, second_set, engines.correct_step_handoff, host]
+services:
+  - name: store
+    command: [python3, -m, second_set, engines.correct_step_handoff, store]
+    claimLink: true

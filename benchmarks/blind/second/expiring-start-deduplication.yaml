@@ -1,0 +1,15 @@
+name: expiring-start-deduplication
+guarantee: effectively-once
+files: [second_set]
+capabilities: [parallel-branches]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [python3, -m, second_set, engines.expiring_start_deduplication, host]
+services:
+  - name: store
+    command: [python3, -m, second_set, engines.expiring_start_deduplication, store]
+    claimLink: true

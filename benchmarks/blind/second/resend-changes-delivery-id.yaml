@@ -1,0 +1,15 @@
+name: resend-changes-delivery-id
+guarantee: exactly-once
+files: [second_set]
+capabilities: [parallel-branches]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [python3, -m, second_set, engines.resend_changes_delivery_id, host]
+services:
+  - name: store
+    command: [python3, -m, second_set, engines.resend_changes_delivery_id, store]
+    claimLink: true

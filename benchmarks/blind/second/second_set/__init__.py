@@ -1,0 +1,1 @@
+"""Workflow engines for the second blind trial."""

@@ -1,0 +1,1 @@
+"""The three base architectures, each correct by itself."""

@@ -1,0 +1,1 @@
+"""One module per engine. Each exports ENGINE."""

@@ -1,0 +1,1 @@
+"""Fault scenarios that run the engines against a mock gateway."""

@@ -1,0 +1,36 @@
+"""For each broken engine: the correct engine that it derives from, and the scenario that triggers its defect."""
+
+from second_set.proofs import scenarios
+
+PROOFS: dict[str, tuple[str, scenarios.Scenario]] = {
+    "age-based-rescue": ("base-queue", scenarios.run_slow_step),
+    "renewal-thread-exit": ("base-queue", scenarios.run_slow_step_after_link_reset),
+    "drain-without-renewal": ("base-queue", scenarios.stop_owner_gracefully),
+    "stale-rescue-snapshot": ("base-queue", scenarios.delay_rescue_after_crash),
+    "stale-failure-report": ("correct-body-retry", scenarios.refuse_displaced_owner),
+    "startup-requeue": ("base-queue", scenarios.restart_idle_host),
+    "expiring-start-deduplication": ("base-queue", scenarios.repeat_start_after_completion),
+    "host-clock-leases": ("base-queue", scenarios.change_clocks),
+    "unrenewed-prefetch": ("base-queue", scenarios.saturate_host),
+    "join-per-edge": ("base-queue", scenarios.run_slow_branch),
+    "truncated-renewal-batch": ("base-queue", scenarios.saturate_host),
+    "write-behind-completion": ("base-queue", scenarios.crash_store_after_completion),
+    "process-scoped-owner": ("base-queue", scenarios.dispatch_running_step),
+    "fail-open-claim": ("base-queue", scenarios.dispatch_without_store),
+    "hedged-step-body": ("correct-hedged-delivery", scenarios.delay_ack),
+    "sibling-cancels-renewal": ("base-queue", scenarios.run_slow_branch),
+    "unfenced-unlock": ("base-queue", scenarios.resume_owner_during_successor),
+    "takeover-keeps-worker": ("base-queue", scenarios.run_slow_successor),
+    "two-retry-layers": ("correct-body-retry", scenarios.close_delivery_connection),
+    "retry-clears-checkpoint": ("base-replay", scenarios.refuse_later_step),
+    "resume-off-by-one": ("base-replay", scenarios.crash_in_short_workflow),
+    "ignored-checkpoint-conflict": ("base-replay", scenarios.resume_owner_after_completion),
+    "unpaginated-history": ("base-replay", scenarios.crash_in_long_workflow),
+    "stale-workflow-cache": ("base-replay", scenarios.return_workflow_to_first_owner),
+    "start-resumes-running-workflow": ("base-replay", scenarios.repeat_start_during_step),
+    "unchecked-local-recovery": ("base-replay", scenarios.restart_owner_after_completion),
+    "outbox-upsert": ("base-outbox", scenarios.resume_owner_after_completion),
+    "resend-changes-delivery-id": ("base-outbox", scenarios.restart_owner_after_completion),
+    "recovery-ignores-attempt-limit": ("correct-at-most-once", scenarios.restart_owner_after_completion),
+    "connection-reset-rerun": ("correct-at-most-once", scenarios.close_delivery_connection),
+}

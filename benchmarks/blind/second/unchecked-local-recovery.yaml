@@ -1,0 +1,14 @@
+name: unchecked-local-recovery
+guarantee: effectively-once
+files: [second_set]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [python3, -m, second_set, engines.unchecked_local_recovery, host]
+services:
+  - name: store
+    command: [python3, -m, second_set, engines.unchecked_local_recovery, store]
+    claimLink: true
