@@ -19,6 +19,8 @@ final class FaultSequences {
     private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);
     private static final Point SECOND_GATE = Point.atStep(Kind.GATE, 1);
     private static final Point SECOND_EFFECT = Point.atStep(Kind.EFFECT, 1);
+    private static final Point THIRD_EFFECT = Point.atStep(Kind.EFFECT, 2);
+    private static final WorkflowShape THREE_STEPS = new WorkflowShape(3, /* branched= */ false, 0, 2, 0);
     private static final Injection SLOW_FIRST_STEP = new Injection(FIRST_GATE, ActionKind.HOLD_STEP, COMPLETION);
 
     private final Manifest manifest;
@@ -42,10 +44,11 @@ final class FaultSequences {
                         streamRepeatedCrashes(),
                         streamRestarts(),
                         streamFaultsDuringRetries(),
+                        streamRequestsDuringOutages(),
                         streamResubmissions())
                 .flatMap(sequences -> sequences)
                 .map(faults -> new Experiment(
-                        WorkflowShape.TWO_STEPS,
+                        faults.getLast().point().equals(THIRD_EFFECT) ? THREE_STEPS : WorkflowShape.TWO_STEPS,
                         faults.getFirst().point().computeLatestGate() > 0
                                 ? Precondition.SETTLED_STEP
                                 : Precondition.NONE,
@@ -59,7 +62,7 @@ final class FaultSequences {
 
     /**
      * The third host stays down, so the workflow returns to its displaced owner: either while the owner still runs step 0, or
-     * once a successor has settled that step.
+     * once a successor has settled that step or the next one too.
      */
     private Stream<List<Injection>> streamReturnsToOwner(ActionKind displacement) {
         Injection otherHostDown = new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, COMPLETION);
@@ -71,11 +74,12 @@ final class FaultSequences {
                         new Injection(FIRST_GATE, ActionKind.CRASH_HOST, SUCCESSOR_AT_GATE),
                         SLOW_FIRST_STEP)),
                 Stream.of(FIRST_GATE, FIRST_EFFECT)
-                        .map(point -> List.of(
-                                new Injection(point, displacement, NEXT_STEP_AT_GATE),
-                                otherHostDown,
-                                new Injection(SECOND_GATE, ActionKind.HOLD_STEP, AT_ONCE),
-                                Enumerator.createCrash(manifest, SECOND_EFFECT))));
+                        .flatMap(point -> Stream.of(1, 2)
+                                .map(lastStep -> List.of(
+                                        new Injection(point, displacement, NEXT_STEP_AT_GATE),
+                                        otherHostDown,
+                                        new Injection(Point.atStep(Kind.GATE, lastStep), ActionKind.HOLD_STEP, AT_ONCE),
+                                        Enumerator.createCrash(manifest, Point.atStep(Kind.EFFECT, lastStep))))));
     }
 
     /** A displaced owner's error handling, shutdown and restart need a fence too. Its successor may also be slow, or displaced. */
@@ -156,6 +160,15 @@ final class FaultSequences {
         Injection refusals = new Injection(FIRST_ATTEMPT, ActionKind.EXHAUST_RETRIES, AT_ONCE);
         return Stream.of(ActionKind.RESTART_OTHER_HOST, ActionKind.STOP_HOST, ActionKind.PARTITION_HOST)
                 .map(action -> List.of(refusals, new Injection(Point.PREVIOUS_FAULT, action, PAST_TIMEOUTS)));
+    }
+
+    /** A host that cannot reach its services may take the error for a won claim or an unknown workflow. */
+    private Stream<List<Injection>> streamRequestsDuringOutages() {
+        Injection outage = new Injection(Point.COMPLETION, ActionKind.CRASH_SERVICES, PAST_TIMEOUTS);
+        return manifest.services().isEmpty()
+                ? Stream.empty()
+                : Stream.of(ActionKind.DISPATCH_TO_RIVALS, ActionKind.SUBMIT_AGAIN)
+                        .map(action -> List.of(outage, new Injection(Point.PREVIOUS_FAULT, action, AT_ONCE)));
     }
 
     /** A start must also change nothing if the workflow has no owner, was given up, or is known only to the services. */

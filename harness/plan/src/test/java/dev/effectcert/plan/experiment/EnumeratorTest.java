@@ -119,6 +119,26 @@ class EnumeratorTest {
     }
 
     @Test
+    void shouldReturnWorkflowAfterSuccessorHasSettledLaterStep() {
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0))
+                .filteredOn(experiment ->
+                        experiment.injections().getLast().point().equals(Point.atStep(Point.Kind.EFFECT, 2)))
+                .hasSize(4)
+                .allMatch(experiment -> experiment.workflow().lastTestedStep() == 2);
+    }
+
+    @Test
+    void shouldDispatchAndSubmitDuringOutage() {
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0))
+                .filteredOn(experiment -> experiment
+                        .injections()
+                        .getFirst()
+                        .equals(new Injection(Point.COMPLETION, ActionKind.CRASH_SERVICES, Release.PAST_TIMEOUTS)))
+                .map(experiment -> experiment.injections().getLast().action())
+                .containsExactlyInAnyOrder(ActionKind.DISPATCH_TO_RIVALS, ActionKind.SUBMIT_AGAIN);
+    }
+
+    @Test
     void shouldFollowDroppedRequestWithSlowStepAndTakeover() {
         Point checkpoint = new Point(Point.Kind.REQUEST, 1, "complete ?", Point.Filter.NAMES_WORKFLOW);
 
