@@ -1,6 +1,7 @@
 package dev.effectcert.variants;
 
 import dev.effectcert.protocol.Dispatch;
+import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
@@ -26,11 +27,19 @@ final class GroundTruthHost extends HostExtension.Decorator {
 
     @Override
     public void startWorkflow(Workflow workflow) {
-        log.accept(new StartEntry(
-                "start",
-                workflow.workflowId(),
-                workflow.steps().stream().map(Step::stepToken).toList()));
+        logStart(workflow.workflowId(), workflow.steps());
         super.startWorkflow(workflow);
+    }
+
+    @Override
+    public void createSchedule(RecurringSchedule schedule) {
+        logStart(schedule.scheduleId(), schedule.steps());
+        super.createSchedule(schedule);
+    }
+
+    private void logStart(String workflowId, List<Step> steps) {
+        log.accept(new StartEntry(
+                "start", workflowId, steps.stream().map(Step::stepToken).toList()));
     }
 
     @Override
