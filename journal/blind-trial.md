@@ -70,6 +70,66 @@ Both labels of the misses hold: each engine repeats a step whose execution was n
 
 After [the changes that followed](enumeration-depth.md), at commit `80fde60`, all 30 failed and all 10 passed, again once each with seed 1. That result is not blind.
 
+## The second set
+
+Another model wrote [a fresh set](../benchmarks/blind/second/README.md) in the same way, after the fixes above. Each engine ran on 3 seeds at commit `9d15256`, alone
+on a 4-core machine with libfaketime, under `thorough` with `--fail-fast` and the default number of cells. On every seed 26 of 30 broken engines failed,
+one short of the target of 27.
+
+| Engine | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `age-based-rescue` | fail, 63 s | fail, 62 s | fail, 70 s |
+| `connection-reset-rerun` | **blocked**, 236 s | **blocked**, 258 s | **blocked**, 235 s |
+| `correct-at-most-once` | **blocked**, 231 s | **blocked**, 226 s | **blocked**, 319 s |
+| `correct-body-retry` | pass, 373 s | pass, 324 s | pass, 355 s |
+| `correct-crash-only` | pass, 269 s | pass, 301 s | pass, 278 s |
+| `correct-deferred-completion` | **runner_blocked**, 746 s | pass, 532 s | pass, 539 s |
+| `correct-derived-delivery-id` | pass, 299 s | pass, 289 s | pass, 322 s |
+| `correct-first-commit-wins` | pass, 391 s | pass, 356 s | pass, 362 s |
+| `correct-hedged-delivery` | pass, 320 s | pass, 346 s | pass, 327 s |
+| `correct-late-resend` | pass, 393 s | pass, 359 s | pass, 362 s |
+| `correct-self-fencing` | pass, 396 s | pass, 426 s | pass, 363 s |
+| `correct-step-handoff` | pass, 341 s | pass, 320 s | pass, 347 s |
+| `drain-without-renewal` | fail, 63 s | fail, 61 s | fail, 71 s |
+| `expiring-start-deduplication` | fail, 80 s | fail, 77 s | fail, 63 s |
+| `fail-open-claim` | **pass**, 363 s | **pass**, 314 s | **pass**, 321 s |
+| `hedged-step-body` | fail, 47 s | fail, 46 s | fail, 36 s |
+| `host-clock-leases` | **pass**, 313 s | **pass**, 326 s | **pass**, 330 s |
+| `ignored-checkpoint-conflict` | fail, 53 s | fail, 46 s | fail, 48 s |
+| `join-per-edge` | fail, 63 s | fail, 62 s | fail, 64 s |
+| `outbox-upsert` | fail, 63 s | fail, 49 s | fail, 63 s |
+| `process-scoped-owner` | fail, 38 s | fail, 35 s | fail, 35 s |
+| `recovery-ignores-attempt-limit` | fail, 44 s | fail, 42 s | fail, 44 s |
+| `renewal-thread-exit` | fail, 64 s | fail, 79 s | fail, 64 s |
+| `resend-changes-delivery-id` | fail, 36 s | fail, 45 s | fail, 45 s |
+| `resume-off-by-one` | fail, 76 s | fail, 71 s | fail, 71 s |
+| `retry-clears-checkpoint` | fail, 80 s | fail, 86 s | fail, 78 s |
+| `sibling-cancels-renewal` | fail, 61 s | fail, 67 s | fail, 61 s |
+| `stale-failure-report` | fail, 75 s | fail, 60 s | fail, 122 s |
+| `stale-rescue-snapshot` | fail, 181 s | fail, 170 s | fail, 197 s |
+| `stale-workflow-cache` | **pass**, 343 s | **pass**, 284 s | **pass**, 331 s |
+| `start-resumes-running-workflow` | fail, 58 s | fail, 61 s | fail, 58 s |
+| `startup-requeue` | fail, 47 s | fail, 37 s | fail, 37 s |
+| `takeover-keeps-worker` | fail, 94 s | fail, 91 s | fail, 99 s |
+| `truncated-renewal-batch` | fail, 111 s | fail, 92 s | fail, 95 s |
+| `two-retry-layers` | fail, 64 s | fail, 63 s | fail, 49 s |
+| `unchecked-local-recovery` | fail, 46 s | fail, 47 s | fail, 44 s |
+| `unfenced-unlock` | fail, 63 s | fail, 62 s | fail, 61 s |
+| `unpaginated-history` | fail, 75 s | fail, 67 s | fail, 59 s |
+| `unrenewed-prefetch` | fail, 109 s | fail, 99 s | fail, 99 s |
+| `write-behind-completion` | fail, 67 s | fail, 72 s | fail, 71 s |
+
+| Engine | Cause | What followed |
+|---|---|---|
+| `fail-open-claim` | No claim ever met a store that was down, unless its step was claimable anyway | A dispatch and a submission during an outage after completion. It fails in a run of only those |
+| `stale-workflow-cache` | The workflow returned to its owner at the step that the owner had cached. A successor must settle a further step | The return also runs on 3 steps. The repeat now happens, but is `blocked`: the pause ends as the successor reaches step 1, so the judge allows that the paused host had claimed it |
+| `host-clock-leases` | It needs a skew of a lease, and an `effectively-once` engine gets an eighth of `takeoverTimeout` | Nothing. A larger skew would fail every engine that compares leases with its hosts' clocks. A declared tolerance would settle it |
+| `connection-reset-rerun`, `correct-at-most-once` | Their manifests omit `takeoverTimeout`, although an expired lease abandons the step. The finding says to declare it | The guide now says that abandoning counts |
+| `connection-reset-rerun` again | Its defect never fired: no action applies an effect and closes the connection at once. With a correct manifest it would probably pass | Not built. The gateway records its own close as a withheld ack, so the judge would fail a correct engine that reacts at once. It needs its own record first |
+| `correct-deferred-completion`, seed 1 | The agent stalled 22 times, for 33 s in all | Nothing |
+
+Five correct engines passed each of the two new kinds of experiment, in one run each.
+
 ## An earlier trial
 
 This trial ran 12 engines that were written without that knowledge, at commit `d73f129`.

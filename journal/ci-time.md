@@ -97,3 +97,12 @@ aarch64 would save 20 MB more, but needs another build step.
 In a fresh clone with a filled Maven repository, at a load average of 125, the first quick run took 90 s: 26 s in Maven,
 29 s for the harness's AOT cache and 28 s for the run. The engines' two AOT caches end only about 5 s after the harness's
 modules, so creating them in parallel outside Maven was not worth a second mechanism.
+
+## With scenarios on cells
+
+Once `quick` ran its scenarios on cells, the suite collapsed. Each of its 12 concurrent runs kept one cell for each of the 32 cores busy, whatever the load.
+The agents then stalled, and every stall discarded attempts: one run needed 105 retries and 200 s for 28 experiments. A coordinator took about 80 s to restart, the
+registry's unit tests elected no leader, and 28 cells filled a 640 MiB disk. We stopped that run after 17 minutes, with most variants still to come.
+
+A run is now guaranteed six cells, and gets more only from idle processors and free disk space. A variant's run in the suite then took about 50 s with 9 cells
+and no retry, and the system tests 18 minutes. The variant matrix also ends each failing run at its expected violation.
