@@ -105,7 +105,9 @@ final class CommandProcess implements AutoCloseable {
 
     @Override
     public void close() {
-        List<ProcessHandle> descendants = process.descendants().toList();
+        // An exited process has none, and the JDK rescans /proc for as long as the number of processes grows.
+        List<ProcessHandle> descendants =
+                process.isAlive() ? process.descendants().toList() : List.of();
         process.destroyForcibly().onExit().join();
         awaitTermination(descendants);
     }

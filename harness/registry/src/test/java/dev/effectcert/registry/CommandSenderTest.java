@@ -14,10 +14,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 class CommandSenderTest {
     private final Vertx vertx = VertxRuntime.createVertx(1);
     private final AtomicReference<Command> commandBeforeRetry = new AtomicReference<>();
-    private final AtomicInteger heldListingCount = new AtomicInteger();
+    // The client repeats a command whose reply is late, so a set counts each one once.
+    private final Set<Command> heldListings = ConcurrentHashMap.newKeySet();
+    private final AtomicLong renewalRequestCount = new AtomicLong();
     private final CompletableFuture<Void> listingRelease = new CompletableFuture<>();
     private RegistryState state;
     private RegistryClient client;
@@ -40,8 +44,10 @@ class CommandSenderTest {
         JsonServer server = new JsonServer(vertx, credentials, Address.ofLoopback(0));
         server.addRoute(Command.ENDPOINT, command -> {
             if (command instanceof Command.ListEntries) {
-                heldListingCount.incrementAndGet();
+                heldListings.add(command);
                 listingRelease.join();
+            } else if (command instanceof Command.RenewEpoch) {
+                renewalRequestCount.incrementAndGet();
             }
             return applyCommand(command);
         });
@@ -92,14 +98,14 @@ class CommandSenderTest {
 
     @Test
     void shouldLimitConcurrentCommandsExceptRenewals() {
-        List<CompletableFuture<Long>> listings = Stream.generate(() -> CompletableFuture.supplyAsync(
-                        () -> client.listDocuments("").count(), Thread::startVirtualThread))
-                .limit(32)
+        List<CompletableFuture<Long>> listings = IntStream.range(0, 32)
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> client.listDocuments("prefix" + index).count(), Thread::startVirtualThread))
                 .toList();
         await().during(Duration.ofMillis(300))
-                .until(() -> heldListingCount.get() == CommandSender.MAX_CONCURRENT_COMMANDS);
+                .until(() -> heldListings.size() == CommandSender.MAX_CONCURRENT_COMMANDS);
 
-        assertThat(client.renewEpoch(1).renewalCount()).isOne();
+        assertThat(client.renewEpoch(1).renewalCount()).isBetween(1L, renewalRequestCount.get());
         listingRelease.complete(null);
         assertThat(listings).map(CompletableFuture::join).containsOnly(0L);
     }
