@@ -232,3 +232,12 @@ of a schedule.
 The client's hang is now reproduced too, although not shown to be what the audit met. Vert.x closes a failed call's connection only after
 flushing it, and then ignores the client's own, forcible shutdown. Against a peer that reads nothing, `JsonClientTest` did not end within
 60 s without the timeout.
+
+## A doubt on a lost agent
+
+Seed 501 was clean at `45acfc0`. Seed 502 at `7ed193e` was not: `check_expected_outcome` and `check_seed_fixes_outcome` fired on one of 38 runs. A correct
+`effectively-once` engine repeated a step in a cell while that cell's agent stalled for 4.1 s, and the agent was later dropped. The run was `runner_blocked`, and
+its rerun passed. No pass or failure was wrong, and no acknowledged attempt was lost.
+
+The judge followed its rule that an undetermined repeat never passes, and the audit expects that losing such an agent changes no outcome. Discarding
+the doubt once the experiment has landed elsewhere would satisfy the audit, but would excuse more. Neither the judge nor the check was changed.

@@ -106,3 +106,6 @@ registry's unit tests elected no leader, and 28 cells filled a 640 MiB disk. We 
 
 A run is now guaranteed six cells, and gets more only from idle processors and free disk space. A variant's run in the suite then took about 50 s with 9 cells
 and no retry, and the system tests 18 minutes. The variant matrix also ends each failing run at its expected violation.
+
+The slow restart of the coordinator recurred without the collapse, so that guess was wrong. The 78 s passed before the test started the process. We infer that it was listing
+the killed process's descendants, which rescans /proc, and it no longer does that.
