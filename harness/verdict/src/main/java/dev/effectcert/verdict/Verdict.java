@@ -54,7 +54,7 @@ public record Verdict(
     public static final int FORMAT_VERSION = 1;
 
     /** Raise it when released evidence would get a verdict that differs in more than its summary and messages. */
-    public static final int RULES_VERSION = 3;
+    public static final int RULES_VERSION = 4;
 
     private static final String RULES_VERSION_FIELD = "rulesVersion";
 
