@@ -4,22 +4,23 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Locale;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Mints and resolves the step tokens of one run, with no table. A token is one AES block that holds the step index, the
- * deployment and 64 zero bits, so a forged token is accepted in a deployment with probability 2^-96. Thread-safe.
+ * deployment and 64 zero bits, so a forged token is accepted in a deployment with probability 2^-96. It is
+ * written in hexadecimal, which the proxy removes whole from the shape of a request. Thread-safe.
  */
 public final class StepTokens {
     /** The step of a token, and its {@link Tenant#getCell}. */
     record Target(int cell, int step) {}
 
     private static final int BLOCK_BYTES = 16;
-    private static final int TOKEN_LENGTH = 22;
-    // The decoder ignores the low 4 bits of the last character. They are zero in these.
-    private static final String LAST_CHARACTERS = "AQgw";
+    private static final HexFormat HEX = HexFormat.of();
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -51,18 +52,18 @@ public final class StepTokens {
     public String mintCellToken(int cell, int step) {
         byte[] block =
                 ByteBuffer.allocate(BLOCK_BYTES).putInt(step).putInt(cell + 1).array();
-        return ENCODER.encodeToString(transformBlock(encryptor.get(), block));
+        return HEX.formatHex(transformBlock(encryptor.get(), block));
     }
 
     /** Returns null for a token that this run did not mint. */
     @Nullable
     Target resolveToken(String token) {
-        if (token.length() != TOKEN_LENGTH || LAST_CHARACTERS.indexOf(token.charAt(TOKEN_LENGTH - 1)) < 0) {
+        // The parser would also accept upper case.
+        if (token.length() != 2 * BLOCK_BYTES || !token.equals(token.toLowerCase(Locale.ROOT))) {
             return null;
         }
         try {
-            ByteBuffer block = ByteBuffer.wrap(
-                    transformBlock(decryptor.get(), Base64.getUrlDecoder().decode(token)));
+            ByteBuffer block = ByteBuffer.wrap(transformBlock(decryptor.get(), HEX.parseHex(token)));
             int step = block.getInt();
             int cell = block.getInt() - 1;
             return step >= 0 && block.getLong() == 0 ? new Target(cell, step) : null;

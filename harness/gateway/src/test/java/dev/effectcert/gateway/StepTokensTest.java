@@ -19,9 +19,14 @@ class StepTokensTest {
                 .isNull();
     }
 
+    @Property(seed = "1")
+    void shouldMintTokensThatAreOneHexadecimalId(@ForAll @IntRange(min = 0) int step) {
+        assertThat(tokens.mintCellToken(3, step)).matches("[0-9a-f]{32}");
+    }
+
     @Property(seed = "1", tries = 3000)
     void shouldRejectTokenWithOneChangedCharacter(
-            @ForAll @IntRange(max = 21) int index, @ForAll @CharRange(from = ' ', to = '~') char replacement) {
+            @ForAll @IntRange(max = 31) int index, @ForAll @CharRange(from = ' ', to = '~') char replacement) {
         StringBuilder token = new StringBuilder(tokens.mintToken(5));
         var expectedTarget =
                 token.charAt(index) == replacement ? new StepTokens.Target(Tenant.MAIN_DEPLOYMENT, 5) : null;

@@ -316,7 +316,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private boolean isAwaited(Point point) {
         return setup.isComplete()
                 && !injections.isApplying()
-                && injections.findNextPoint().equals(Optional.of(point));
+                && injections
+                        .findNextPoint()
+                        .filter(next -> next.matchesEvent(point))
+                        .isPresent();
     }
 
     /** A status request can share a statement with a claim, so none is sent while the engine's own messages matter. */

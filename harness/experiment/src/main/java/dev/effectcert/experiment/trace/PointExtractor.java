@@ -27,8 +27,11 @@ public final class PointExtractor {
      * @param dispatchedRun a run whose first step was dispatched; empty if there was none
      */
     public Trace extractTrace(Experiment base, List<List<Observation>> runs, List<Observation> dispatchedRun) {
-        Set<Point> commonPoints = new HashSet<>(collectPoints(base, runs.getFirst()));
-        runs.forEach(run -> commonPoints.retainAll(collectPoints(base, run)));
+        List<Set<Point>> pointsByRun =
+                runs.stream().map(run -> collectPoints(base, run)).toList();
+        Set<Point> commonPoints = new HashSet<>(pointsByRun.getFirst());
+        pointsByRun.forEach(commonPoints::retainAll);
+        commonPoints.addAll(VaryingShapes.findPatterns(pointsByRun));
         Set<Point> points = new TreeSet<>(Point.ORDER_WITHOUT_FILTER);
         commonPoints.stream().sorted(Comparator.comparing(Point::filter)).forEachOrdered(points::add);
         boolean isVisible = runs.stream().flatMap(List::stream).anyMatch(Observation::namesWorkflow);
@@ -55,7 +58,8 @@ public final class PointExtractor {
                 .collect(Collectors.toSet());
         return points.stream()
                 .filter(point -> point.kind().isMessage() && !namingShapes.contains(point.shape()))
-                .filter(point -> !pointsOutsideGates.stream().allMatch(others -> others.contains(point)))
+                .filter(point -> !pointsOutsideGates.stream()
+                        .allMatch(others -> others.stream().anyMatch(point::matchesEvent)))
                 .toList();
     }
 

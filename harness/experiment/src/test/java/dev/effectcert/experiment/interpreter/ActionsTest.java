@@ -293,6 +293,16 @@ class ActionsTest {
     }
 
     @Test
+    void shouldReachPointWhoseShapeIsAPattern() {
+        Point point = new Point(Point.Kind.REQUEST, 0, "set:lock:??", Point.Filter.ANY);
+        FakeCell cell = new FakeCell(new Injection(point, ActionKind.DROP_MESSAGE, Release.AT_ONCE));
+
+        assertThat(cell.sendRequest(2, "set:done:abc")).isEqualTo(Decision.PASS);
+        assertThat(cell.sendRequest(2, "set:lock:abc:x")).isEqualTo(Decision.PASS);
+        assertThat(cell.sendRequest(2, "set:lock:a-bc")).isEqualTo(Decision.RESET);
+    }
+
+    @Test
     void shouldSubmitOnlyOnceEveryWorkerIsOccupied() {
         FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.OCCUPY_WORKERS, Release.PAST_TIMEOUTS));
         List<Response> gates = new ArrayList<>();

@@ -143,6 +143,26 @@ class PointExtractorTest {
     }
 
     @Test
+    void shouldKeepRequestWhoseShapeHasAnotherIdInEachRun() {
+        Run[] runs = Stream.of("qwhz", "?", "mv-ta")
+                .map(id -> new Run()
+                        .addExchange(1, "set:lock:" + id, Outcome.ROWS)
+                        .addExchange(2, "set:done:" + id, Outcome.ROWS))
+                .toArray(Run[]::new);
+        runs[0].addExchange(3, "get:other", Outcome.ROWS);
+
+        Trace trace = extractTrace(BASE, runs);
+
+        assertThat(formatPoints(trace))
+                .containsExactly(
+                        "0 REQUEST set:done:?? ANY",
+                        "0 REPLY set:done:?? HAS_ROWS",
+                        "0 REQUEST set:lock:?? ANY",
+                        "0 REPLY set:lock:?? HAS_ROWS");
+        assertThat(trace.backgroundPoints()).isEmpty();
+    }
+
+    @Test
     void shouldIgnoreHeartbeatThatFallsBetweenRefusalAndRetry() {
         Experiment refusal = BASE.withInjections(List.of(
                 new Injection(Point.atStep(Point.Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE)));

@@ -72,6 +72,15 @@ public record Point(
         return new Point(kind, step, "", Filter.ANY);
     }
 
+    public Point withShape(String otherShape) {
+        return new Point(kind, step, otherShape, filter, variant);
+    }
+
+    /** Returns whether {@code event} is this point, whose shape may be a {@link ShapePatterns pattern}. */
+    public boolean matchesEvent(Point event) {
+        return equals(event.withShape(shape)) && ShapePatterns.matchesShape(shape, event.shape());
+    }
+
     /** Returns the last step whose gate is certain to have been entered at this point. */
     public int computeLatestGate() {
         return kind.isMessage() ? step - 1 : step;

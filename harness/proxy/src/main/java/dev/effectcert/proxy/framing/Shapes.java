@@ -12,6 +12,16 @@ final class Shapes {
     private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern ID =
             Pattern.compile("(?<!\\p{Alnum})(\\p{Alpha}*+\\d\\p{Alnum}*+|\\p{XDigit}{8,}+(?!\\p{Alnum}))");
+    /** The harness's payload repeats a key up to any length, and may be padded. */
+    private static final Pattern PAYLOAD =
+            Pattern.compile("key-\\d++(?:-key-\\d++)*+(?:-(?:key-?|ke?)?)?+x*+(?!\\p{Alnum})");
+    /** The id is what remains of a long base64url word without the lower-case names at its ends. */
+    private static final Pattern BASE64_WORD = Pattern.compile(
+            "(?<![\\w-])((?:[a-z]{3,}+[-_]){0,8}+)([\\w-]{16,128}?)((?:[-_][a-z]{3,}+){0,8}+)(?![\\w-])");
+
+    private static final Pattern CLASS_CHANGE = Pattern.compile("[a-z](?=[A-Z])|\\d(?=\\p{Alpha})|\\p{Alpha}(?=\\d)");
+    private static final Pattern DIGIT_AND_BOTH_CASES = Pattern.compile("(?=\\D*+\\d)(?=[^a-z]*+[a-z])[^A-Z]*+[A-Z]");
+    private static final int MIN_CLASS_CHANGES = 4;
     private static final Pattern ID_SEQUENCE = Pattern.compile("[-$]?\\?(?:[-+.,:$ ]*+\\?)*+");
     private static final Pattern UNPRINTABLE = Pattern.compile("[^!-~]+");
     private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'?");
@@ -39,11 +49,19 @@ final class Shapes {
                 : removeIds(STRING_LITERAL.matcher(statement).replaceAll("?"));
     }
 
-    /** Replaces each number, hexadecimal id, word with a digit, or list of those with one question mark. */
+    /** Replaces each number, hexadecimal or base64url id, payload, word with a digit, or list of those with one question mark. */
     static String removeIds(String text) {
         String printable = UNPRINTABLE.matcher(text).replaceAll(" ").strip();
-        String replaced = ID.matcher(UUID.matcher(printable).replaceAll("?")).replaceAll("?");
-        return ID_SEQUENCE.matcher(replaced).replaceAll("?");
+        String replaced =
+                PAYLOAD.matcher(UUID.matcher(printable).replaceAll("?")).replaceAll("?");
+        replaced = BASE64_WORD.matcher(replaced).replaceAll(word -> isRandom(word.group(2)) ? "$1?$3" : "$0");
+        return ID_SEQUENCE.matcher(ID.matcher(replaced).replaceAll("?")).replaceAll("?");
+    }
+
+    /** A name in camel case has no digit, or few changes between lower case, upper case and digits. */
+    private static boolean isRandom(String word) {
+        return DIGIT_AND_BOTH_CASES.matcher(word).lookingAt()
+                && CLASS_CHANGE.matcher(word).results().count() >= MIN_CLASS_CHANGES;
     }
 
     /** A hash replaces the end of a long shape, so that statements with a common prefix stay distinct. */
