@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.action.Action;
 import dev.effectcert.experiment.action.ActionContext;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import java.util.ArrayList;
@@ -52,6 +53,13 @@ final class InjectionSequence {
         return planned.stream()
                 .limit(started.size())
                 .anyMatch(injection -> injection.point().kind() == Point.Kind.ATTEMPT);
+    }
+
+    boolean hasCrashedHost() {
+        return planned.stream()
+                .limit(started.size())
+                .map(Injection::action)
+                .anyMatch(action -> action == ActionKind.CRASH_HOST || action == ActionKind.CRASH_ALL_HOSTS);
     }
 
     Stream<ActiveInjection> streamStarted() {

@@ -19,6 +19,7 @@ final class WaitDriver {
     private final InjectionSequence injections;
     private final Stopwatch sinceFirstEffect;
     private boolean hasEffect;
+    private boolean isScheduleHealed;
 
     WaitDriver(
             @Nullable WaitKind kind,
@@ -71,11 +72,27 @@ final class WaitDriver {
 
     private void advanceSchedule(TestedSchedule schedule) {
         boolean awaitsPoint = injections.findNextPoint().isPresent() && !hasWaited(getProgressTimeout());
-        if (awaitsPoint || !injections.streamStarted().allMatch(ActiveInjection::isHealed)) {
+        boolean wasHealed = isScheduleHealed;
+        isScheduleHealed = !awaitsPoint && injections.streamStarted().allMatch(ActiveInjection::isHealed);
+        // A fault can begin and be healed between two calls.
+        if (!wasHealed || !isScheduleHealed) {
             schedule.resetFinalTicks();
-        } else if (injections.streamStarted().allMatch(ActiveInjection::isFinished)) {
+        } else if (injections.streamStarted().allMatch(ActiveInjection::isFinished)
+                && schedule.isHealedFor(chooseRetryTimeout(schedule))) {
             schedule.advanceDeletion();
         }
+    }
+
+    /** Later ticks can overtake the retry of a faulted one, and a deletion would cancel that retry. */
+    private Duration chooseRetryTimeout(TestedSchedule schedule) {
+        if (schedule.hasInterruptedTick()) {
+            return times.getHoldTimeout();
+        }
+        if (injections.countApplied() == 0 || schedule.hasRetriedTick()) {
+            return Duration.ZERO;
+        }
+        // A tick can have had its effect, and have lost its owner or its completion write.
+        return injections.hasCrashedHost() ? times.getHoldTimeout() : times.getExpiryTime();
     }
 
     private boolean hasWaited(Duration duration) {

@@ -12,6 +12,7 @@ import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.MessageInterceptor;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CapabilityExperimentsTest {
@@ -78,9 +79,43 @@ class CapabilityExperimentsTest {
 
         List.of(5, 8).forEach(tick -> cell.storeEffect(2, tick));
         assertThat(cell.advanceClock(1000)).isFalse();
+        cell.advanceClock(1000);
+        assertThat(listCalls(cell, "delete")).isEmpty();
         cell.storeEffect(2, 9);
         assertThat(cell.advanceClock(10)).isTrue();
         assertThat(cell.calls).endsWith("delete on 0").doesNotContain("status");
+    }
+
+    @Test
+    void shouldDeleteScheduleOnlyTwoTicksAfterTheRetryOfAFailedOne() {
+        FakeCell cell = createCell(WaitKind.TICK, new Injection(FIRST_GATE, ActionKind.FAIL_BODY, Release.AT_ONCE));
+        cell.enterGate(0, 3);
+        IntStream.rangeClosed(4, 9).forEach(tick -> runTick(cell, tick));
+
+        runTick(cell, 3);
+        runTick(cell, 10);
+        assertThat(listCalls(cell, "delete")).isEmpty();
+        runTick(cell, 11);
+        assertThat(listCalls(cell, "delete")).hasSize(1);
+    }
+
+    @Test
+    void shouldKeepScheduleUntilRecoveryDeadlineIfCrashedTickIsNotRetried() {
+        FakeCell cell = createCell(
+                WaitKind.TICK,
+                new Injection(Point.atStep(Point.Kind.EFFECT, 0), ActionKind.CRASH_HOST, Release.AT_ONCE));
+
+        IntStream.rangeClosed(3, 11).forEach(tick -> runTick(cell, tick));
+        assertThat(listCalls(cell, "delete")).isEmpty();
+        IntStream.rangeClosed(12, 14).forEach(tick -> runTick(cell, tick));
+        assertThat(listCalls(cell, "delete")).hasSize(1);
+    }
+
+    /** Takes one period. */
+    private static void runTick(FakeCell cell, int tick) {
+        cell.enterGate(1, tick);
+        cell.storeEffect(1, tick);
+        cell.advanceClock(1000);
     }
 
     @Test
