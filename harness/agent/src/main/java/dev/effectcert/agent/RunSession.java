@@ -180,6 +180,8 @@ final class RunSession implements AutoCloseable {
     }
 
     boolean prepareSeal() {
+        // A host that still hangs restarts the quiet window only once its stall is on record.
+        runner.listHosts().forEach(Host::recordCurrentStall);
         return awaitWitness(gateway.prepareSeal());
     }
 

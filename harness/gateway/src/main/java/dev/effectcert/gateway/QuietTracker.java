@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
@@ -39,6 +40,9 @@ final class QuietTracker {
     private final Set<Subject> unreadyProcesses = new HashSet<>();
     private final Set<Subject> activeFaults = new HashSet<>();
     private final Set<Integer> stoppedCells = new HashSet<>();
+    /** The harness's own jump of the clocks can hang a correct host. */
+    private final Set<Integer> jumpedCells = new HashSet<>();
+
     private boolean isQuietPhase;
     private boolean isPastDrainDeadline;
     private long quietStartNs;
@@ -59,7 +63,7 @@ final class QuietTracker {
     }
 
     private void observeEvent(int cell, Event event, long timeNs) {
-        if (restartsQuiet(event, timeNs)) {
+        if (restartsQuiet(cell, event, timeNs)) {
             quietStartNs = timeNs;
         }
         switch (event) {
@@ -77,6 +81,7 @@ final class QuietTracker {
             case FaultHealed healed -> activeFaults.remove(new Subject(cell, healed.fault()));
             case FaultSkipped skipped -> activeFaults.remove(new Subject(cell, skipped.fault()));
             case CellStopped _ -> stoppedCells.add(cell);
+            case ExperimentStarted started when started.experiment().hasClockJump() -> jumpedCells.add(cell);
             case PhaseStarted started -> isQuietPhase = started.phase() == Phase.QUIET;
             case DrainDeadlinePassed _ -> isPastDrainDeadline = true;
             default -> {}
@@ -94,13 +99,15 @@ final class QuietTracker {
                 : 0;
     }
 
-    private boolean restartsQuiet(Event event, long timeNs) {
+    private boolean restartsQuiet(int cell, Event event, long timeNs) {
         return switch (event) {
             case Attempt attempt -> attempt.sender().isEngineHost();
             case CanaryPlanted _ -> hasCanaryLapsed(timeNs);
             // Hosts that cannot reach their services are silent, while canaries still pass.
             case AgentStalled stall -> stall.durationNs() > canaryLapseNs;
-            case HostStalled _, ServiceDelayed _, StatusDelayed _, ConnectionClosed _ -> false;
+            // So is a host that hangs.
+            case HostStalled stall -> stall.durationNs() > canaryLapseNs && !jumpedCells.contains(cell);
+            case ServiceDelayed _, StatusDelayed _, ConnectionClosed _ -> false;
             case InvalidRequest _, AttemptRefused _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ ->
                 true;
             default -> false;

@@ -10,12 +10,14 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
@@ -25,6 +27,13 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.Routes;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +80,20 @@ class QuietTrackerTest {
 
         tracker.observeEvent(CANARY, 1900);
         assertThat(tracker.getAccruedNs(2000)).isEqualTo(100);
+    }
+
+    @Test
+    void shouldRestartAfterHostStallLongerThanCanaryLapseUnlessItsClocksJumped() {
+        Injection jump = new Injection(Point.COMPLETION, ActionKind.JUMP_ALL_CLOCKS, Release.AT_ONCE);
+        Experiment experiment = new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of(jump));
+        tracker.observeEvent(new InCell(4, new ExperimentStarted(experiment)), 20);
+        tracker.observeEvent(CANARY, 800);
+        tracker.observeEvent(new HostStalled(HOST, 900), 1000);
+        tracker.observeEvent(new InCell(4, new HostStalled(HOST, 1000)), 1000);
+        assertThat(tracker.getAccruedNs(1000)).isEqualTo(990);
+
+        tracker.observeEvent(new InCell(5, new HostStalled(HOST, 1000)), 1100);
+        assertThat(tracker.getAccruedNs(1150)).isEqualTo(50);
     }
 
     @Test

@@ -21,7 +21,9 @@ import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.Sender;
 import java.util.List;
@@ -226,6 +228,25 @@ class RedeliveryTest {
             script.addEvent(timeMs, new CanaryPlanted(script.history.plan.getFirstCanaryStep(), 0, 2, 3));
         }
         script.assertReasons(BOUNDED_REDELIVERY, HORIZON_EXCEEDED);
+    }
+
+    @Test
+    void shouldNotCountTheSilenceOfAHungHostAsQuiet() {
+        scriptCompletedStep()
+                .addEvent(SEAL_MS - 1, new HostStalled(B, 1_500_000_000L))
+                .assertReasons(BOUNDED_REDELIVERY);
+        scriptCompletedStep()
+                .addEvent(SEAL_MS - 1, new HostStalled(B, 6_000_000_000L))
+                .assertReasons(BOUNDED_REDELIVERY, QUIET_NOT_OBSERVED);
+
+        long deadlineMs = QUIET_MS + 15_100;
+        Supplier<StepScript> hung = () -> scriptCompletedStep()
+                .addEvent(deadlineMs, new DrainDeadlinePassed())
+                .addEvent(deadlineMs - 100, new HostStalled(B, 6_000_000_000L));
+        hung.get().assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
+        hung.get()
+                .addEvent(deadlineMs - 100, new AgentStalled(6_000_000_000L))
+                .assertReasons(BOUNDED_REDELIVERY, QUIET_NOT_OBSERVED);
     }
 
     @Test

@@ -10,7 +10,6 @@ import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Trace;
@@ -108,8 +107,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     private Status runExperiment(Experiment experiment) {
-        if (canShiftClocks
-                && experiment.findClockAction().filter(ActionKind::isClockJump).isPresent()) {
+        if (canShiftClocks && experiment.hasClockJump()) {
             runFinalExperiment(experiment);
         } else {
             explorer.runExperiment(experiment);

@@ -56,6 +56,10 @@ public record Experiment(
                 .findFirst();
     }
 
+    public boolean hasClockJump() {
+        return findClockAction().filter(ActionKind::isClockJump).isPresent();
+    }
+
     /** Returns a noun phrase for the workflow and the precondition. */
     public String describeSetup() {
         return workflow.describeShape() + precondition.getSuffix();

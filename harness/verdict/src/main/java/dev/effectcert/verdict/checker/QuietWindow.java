@@ -2,9 +2,12 @@ package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
@@ -69,6 +72,12 @@ record QuietWindow(RunHistory history) {
                 new TimeRange(dueNs - history.plan().getStallThreshold().toNanos(), deadline.timeNs());
         return history.streams().getLastRequestNs(agent) < overdue.minNs()
                 && findUnreadyHost(agent, overdue).isEmpty()
+                && !hasHungAlone(
+                        agent,
+                        new TimeRange(
+                                deadline.timeNs()
+                                        - history.plan().getQuietWindow().toNanos(),
+                                TimeRange.INFINITY_NS))
                 && history.disturbances()
                         .streamServiceOutages()
                         .noneMatch(outage ->
@@ -85,7 +94,37 @@ record QuietWindow(RunHistory history) {
         }
         return findActiveFault(agent, window)
                 .or(() -> findCanaryLapse(agent, window))
-                .or(() -> requiresHosts ? findUnreadyHost(agent, window) : Optional.empty());
+                .or(() -> requiresHosts
+                        ? findUnreadyHost(agent, window).or(() -> findHungHost(agent, window))
+                        : Optional.empty());
+    }
+
+    /** A stall of the agent makes every host look silent. */
+    private boolean hasHungAlone(int agent, TimeRange lastWindow) {
+        List<TimeRange> labStalls = history.log().listEvents(AgentStalled.class, agent).stream()
+                .map(stall -> new TimeRange(stall.timeNs() - stall.event().durationNs(), stall.timeNs()))
+                .toList();
+        return lastWindow.subtractRanges(labStalls).stream()
+                .anyMatch(period -> findHungHost(agent, period).isPresent());
+    }
+
+    /** A hung host sends no duplicate, so its silence proves nothing. The harness's own jump of the clocks can hang one. */
+    private Optional<String> findHungHost(int agent, TimeRange period) {
+        if (history.log().listEvents(ExperimentStarted.class).stream()
+                .anyMatch(start -> start.event().experiment().hasClockJump())) {
+            return Optional.empty();
+        }
+        long lapseNs = history.run().profile().windows().canaryLapse().toNanos();
+        return history.log().listEvents(HostStalled.class, agent).stream()
+                .filter(stall -> period.intersectRange(new TimeRange(
+                                        stall.timeNs() - stall.event().durationNs(), stall.timeNs()))
+                                .getLengthNs()
+                        > lapseNs)
+                .findFirst()
+                .map(stall -> "host %s sent nothing for %s"
+                        .formatted(
+                                stall.event().sender().host(),
+                                Messages.formatDuration(stall.event().durationNs())));
     }
 
     private Optional<String> findActiveFault(int agent, TimeRange window) {
