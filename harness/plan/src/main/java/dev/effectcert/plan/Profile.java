@@ -1,10 +1,14 @@
 package dev.effectcert.plan;
 
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +102,13 @@ public record Profile(
             boolean enabled,
             int pairsPerFault,
             int samplePercent,
-            @Nullable String filter) {}
+            @Nullable String filter) {
+        public Predicate<Experiment> compileFilter() {
+            Predicate<String> matcher =
+                    Pattern.compile(Objects.requireNonNullElse(filter, "")).asPredicate();
+            return experiment -> matcher.test(experiment.describeExperiment());
+        }
+    }
 
     /**
      * The windows and timeouts of the harness.

@@ -5,7 +5,9 @@ import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
@@ -27,6 +29,7 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.ExperimentShrinker;
@@ -341,6 +344,29 @@ class ExperimentJudgeTest {
         }
 
         assertThat(history.judgeRun().outcome()).isNotEqualTo(Outcome.PASS);
+    }
+
+    @Test
+    void shouldBlameTheEngineForExperimentsThatItsLostCellsLeftOut() {
+        cell.addEvents(new PhaseAbandoned(Phase.HEALING, "8 cells did not start"));
+
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_NOT_LANDED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"submit the workflow, PASS", "submit the wokflow, BLOCKED"})
+    void shouldNotPassIfTheFilterSelectsNoExperiment(String filter, Outcome expectedOutcome) {
+        ObjectNode run = Json.MAPPER.valueToTree(history.run);
+        run.withObject("/profile/experiments").put("filter", filter);
+        History filtered = new History(Json.decode(Json.encode(run), RunDescription.class));
+        new CellScript(filtered, 0)
+                .requireExperiments(SINGLE)
+                .startExperiment(SINGLE)
+                .submitAgain(0)
+                .sendEffect(A, "first")
+                .endExperiment();
+
+        assertThat(filtered.judgeRun().outcome()).isEqualTo(expectedOutcome);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +91,14 @@ final class CellPool {
 
     /** Each loss of a cell costs a recovery deadline and a start, so an engine that loses most would occupy the lab for hours. */
     private boolean hasGivenUp() {
-        return areJobsSkipped || (lossCount >= MIN_LOSSES_TO_GIVE_UP && lossCount > reuseCount);
+        return areJobsSkipped || findAbandonCause().isPresent();
+    }
+
+    /** Returns why the engine has made this agent give up. No job may be running on another thread. */
+    Optional<String> findAbandonCause() {
+        return lossCount >= MIN_LOSSES_TO_GIVE_UP && lossCount > reuseCount
+                ? Optional.of(lossCount + " cells did not start, or did not complete a fault-free workflow after a job")
+                : Optional.empty();
     }
 
     private int countBusyCells() {

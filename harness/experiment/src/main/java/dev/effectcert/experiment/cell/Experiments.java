@@ -2,6 +2,7 @@ package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentProgress;
@@ -112,6 +113,9 @@ public final class Experiments implements AutoCloseable {
                     .flatMap(cell -> cell.pollCorrections().stream())
                     .toList();
         } while (!corrections.isEmpty());
+        // The judge would otherwise take the missing experiments for an omission of the harness.
+        pool.findAbandonCause()
+                .ifPresent(cause -> cells.getFirst().recordEvent(new PhaseAbandoned(Phase.HEALING, cause)));
     }
 
     public void skipRemainingExperiments() {

@@ -59,6 +59,9 @@ public final class ExperimentScheduler implements JobSource {
 
         boolean isRequired;
         int attemptCount;
+
+        @Nullable
+        JobResult lastResult;
         /** The agent of each inapplicable attempt that the judge will count. */
         final List<Integer> inapplicableAgents = new ArrayList<>();
         /** The agent of the running or last attempt, unless the job is queued. */
@@ -173,9 +176,16 @@ public final class ExperimentScheduler implements JobSource {
         }
         if (result.trace() != null) {
             planFromTrace(result.trace(), state.agent);
-        } else if (state.attemptCount < getAttemptLimit(result, state)) {
+        } else {
+            state.lastResult = result;
+            retryIfDue(result, state);
+        }
+    }
+
+    private void retryIfDue(JobResult result, JobState state) {
+        if (state.attemptCount < getAttemptLimit(result, state)) {
             retryCount++;
-            queueJob(job, state);
+            queueJob(result.job(), state);
         }
     }
 
@@ -219,6 +229,10 @@ public final class ExperimentScheduler implements JobSource {
             queueJob(job, state);
         }
         state.isRequired |= isRequired;
+        // It may have used up the fewer attempts of an optional experiment.
+        if (state.lastResult != null && !unfinishedJobs.contains(job)) {
+            retryIfDue(state.lastResult, state);
+        }
     }
 
     private void queueJob(Job job, JobState state) {

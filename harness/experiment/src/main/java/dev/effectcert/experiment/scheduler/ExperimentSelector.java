@@ -8,10 +8,7 @@ import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Says which experiments a run has. Every method is a pure function. */
@@ -49,11 +46,8 @@ record ExperimentSelector(RunDescription run, List<Scenario> scenarios) {
     }
 
     private List<Experiment> selectSample(List<Experiment> experiments) {
-        Predicate<String> filter = Pattern.compile(
-                        Objects.requireNonNullElse(getSettings().filter(), ""))
-                .asPredicate();
         return experiments.stream()
-                .filter(experiment -> filter.test(experiment.describeExperiment()) && isSampled(experiment))
+                .filter(getSettings().compileFilter().and(this::isSampled))
                 .toList();
     }
 

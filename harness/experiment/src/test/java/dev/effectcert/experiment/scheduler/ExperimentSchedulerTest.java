@@ -269,6 +269,28 @@ class ExperimentSchedulerTest {
     }
 
     @Test
+    void shouldRetryFinishedOptionalExperimentThatATraceMakesRequired() {
+        Trace trace = new Trace(Enumerator.listBases(MANIFEST, 1).getFirst(), POINTS, true, false);
+        Experiment experiment = Enumerator.listRequired(MANIFEST, trace).stream()
+                .filter(single -> single.injections().getFirst().point().equals(POINTS.getFirst()))
+                .findFirst()
+                .orElseThrow();
+        ScriptedRun late = new ScriptedRun(THOROUGH, null, List.of(new Scenario("optional", experiment, false)));
+        late.status = Status.POINT_NOT_REACHED;
+        // Agent 1 takes the traces, and reports them only after agent 0 has run everything else.
+        int traceCount = Enumerator.listBases(MANIFEST, 1).size();
+        late.runningJobsByAgent.put(
+                1,
+                late.scheduler
+                        .exchangeJobs(new JobSource.Request(1, late.sequence++, List.of(), traceCount))
+                        .jobs());
+        IntStream.range(0, 5000).forEach(_ -> late.advanceAgent(0, List.of()));
+        assertThat(late.listAttempts(0)).containsOnlyOnce(experiment);
+
+        assertThat(Collections.frequency(late.finishRun(0, 1), experiment)).isEqualTo(6);
+    }
+
+    @Test
     void shouldRunOnlyExperimentsThatMatchFilter() {
         Profile profile = Profiles.parseYaml("test", "experiments: {filter: '3-step.*pause the host'}");
 

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
@@ -10,6 +11,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
@@ -32,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks that every workflow was traced and that every required experiment landed. */
 final class CoverageChecker {
@@ -40,6 +43,9 @@ final class CoverageChecker {
     private final int cellCount;
     private final Map<Class<?>, List<EvidenceRecord>> recordsByType;
     private final List<Recorded<AgentDropped>> drops;
+
+    /** Why the engine's cells could not take all jobs. */
+    private record CellFailure(RecordId record, String description) {}
 
     CoverageChecker(RunDescription run, Map<Experiment, Scenario> scenarios, List<CellEvidence> cells) {
         this.run = run;
@@ -75,8 +81,7 @@ final class CoverageChecker {
     }
 
     void checkCoverage(Collection<ExperimentResult> results, Consumer<Finding> findings) {
-        Optional<Recorded<CellStopped>> stop =
-                listEvents(CellStopped.class).stream().findFirst();
+        Optional<CellFailure> stop = findCellFailure();
         List<Finding> missingTraces = new ArrayList<>();
         if (run.replay() == null && run.profile().findExperiments().isPresent()) {
             checkTraces(results, stop, missingTraces::add);
@@ -84,6 +89,9 @@ final class CoverageChecker {
         missingTraces.forEach(findings);
         if (missingTraces.isEmpty() && results.stream().noneMatch(ExperimentResult::isRequired)) {
             findings.accept(describeOmission("No experiment was planned.", stop));
+        }
+        if (missingTraces.isEmpty()) {
+            checkFilter(results).ifPresent(findings);
         }
         for (ExperimentResult result : results) {
             // The engine need not reach the points of an optional experiment, but the lab must not prevent it.
@@ -93,8 +101,37 @@ final class CoverageChecker {
         }
     }
 
+    private Optional<CellFailure> findCellFailure() {
+        return Stream.concat(
+                        listEvents(CellStopped.class).stream()
+                                .map(stop -> new CellFailure(
+                                        stop.id(),
+                                        "A cell was stopped: "
+                                                + Messages.abbreviateText(
+                                                        stop.event().cause()))),
+                        listEvents(PhaseAbandoned.class).stream()
+                                .map(end -> new CellFailure(
+                                        end.id(),
+                                        "An agent took no further job: "
+                                                + end.event().cause() + ".")))
+                .findFirst();
+    }
+
+    /** The scenarios run under any filter, so a mistyped one would otherwise give a pass. */
+    private Optional<Finding> checkFilter(Collection<ExperimentResult> results) {
+        return run.profile()
+                .findExperiments()
+                .filter(settings -> run.replay() == null && settings.filter() != null)
+                .filter(settings ->
+                        results.stream().map(ExperimentResult::experiment).noneMatch(settings.compileFilter()))
+                .map(settings -> Finding.createForRun(
+                        Reason.EXPERIMENT_NOT_LANDED,
+                        "The profile's experiments.filter \"%s\" selected no experiment of this engine."
+                                .formatted(settings.filter())));
+    }
+
     private void checkTraces(
-            Collection<ExperimentResult> results, Optional<Recorded<CellStopped>> stop, Consumer<Finding> findings) {
+            Collection<ExperimentResult> results, Optional<CellFailure> stop, Consumer<Finding> findings) {
         List<Recorded<TracesPlanned>> plans = listEvents(TracesPlanned.class).stream()
                 .filter(plan -> !isDropped(plan.getAgent()))
                 .toList();
@@ -115,7 +152,7 @@ final class CoverageChecker {
 
     /** A fault whose undisturbed runs gave no trace only costs its pairs, which the certificate states. */
     private Optional<Finding> checkMissingTrace(
-            Experiment base, Collection<ExperimentResult> results, Optional<Recorded<CellStopped>> stop) {
+            Experiment base, Collection<ExperimentResult> results, Optional<CellFailure> stop) {
         String message = "A trace is missing. " + base.describeExperiment();
         Recorded<TraceFailed> failure = listEvents(TraceFailed.class).stream()
                 .filter(record -> record.event().base().equals(base))
@@ -148,7 +185,7 @@ final class CoverageChecker {
         return bases.size();
     }
 
-    private Finding describeMiss(ExperimentResult result, Optional<Recorded<CellStopped>> stop) {
+    private Finding describeMiss(ExperimentResult result, Optional<CellFailure> stop) {
         String description = Messages.abbreviateText(result.experiment().describeExperiment());
         List<ExperimentAttempt> attempts = result.attempts().stream()
                 .map(ExperimentResult.CellAttempt::attempt)
@@ -178,12 +215,9 @@ final class CoverageChecker {
     }
 
     /** An omission is the harness's, unless the engine failed in a cell. */
-    private static Finding describeOmission(String message, Optional<Recorded<CellStopped>> stop) {
-        return stop.map(record -> Finding.createForRun(
-                        Reason.EXPERIMENT_NOT_LANDED,
-                        message + " A cell was stopped: "
-                                + Messages.abbreviateText(record.event().cause()),
-                        record.id()))
+    private static Finding describeOmission(String message, Optional<CellFailure> stop) {
+        return stop.map(failure -> Finding.createForRun(
+                        Reason.EXPERIMENT_NOT_LANDED, message + " " + failure.description(), failure.record()))
                 .orElseGet(() -> Finding.createForRun(Reason.PLAN_INCOMPLETE, message));
     }
 
