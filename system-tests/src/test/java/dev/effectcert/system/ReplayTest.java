@@ -9,9 +9,12 @@ import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplayTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -51,6 +54,24 @@ class ReplayTest {
 
         assertThat(readOutput("compare before after", 0))
                 .contains("single-effect: unmet (repeated-effect) -> met", ": violation -> no-repeat");
+    }
+
+    /** The first runs a step again after more than the quiet window, and the second's finding is in a row that a replay omits. */
+    @Tag("long")
+    @ParameterizedTest
+    @CsvSource({"late-redelivery, REPEATED_EFFECT, 1", "undeclared-takeover, UNDECLARED_TAKEOVER, 2"})
+    void shouldReproduceTheFindingOfAnUnchangedBuild(String variant, Reason reason, int expectedExitCode)
+            throws Exception {
+        readOutput("run --engine reference:" + variant + " --profile quick --seed 1 --output before", expectedExitCode);
+        Finding finding = readVerdict(directory.resolve("before")).requirements().stream()
+                .flatMap(row -> row.findings().stream())
+                .filter(candidate -> candidate.reason() == reason && candidate.experiment() != null)
+                .findFirst()
+                .orElseThrow();
+
+        readOutput("replay before " + finding.experiment() + " --output again", expectedExitCode);
+
+        assertThat(readVerdict(directory.resolve("again")).requirements()).anyMatch(row -> row.reason() == reason);
     }
 
     private String readOutput(String arguments, int expectedExitCode) throws Exception {

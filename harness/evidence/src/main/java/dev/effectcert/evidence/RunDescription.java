@@ -90,7 +90,9 @@ public record RunDescription(
 
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */
     public Plan createPlan() {
-        return replay == null ? Plan.create(seed, profile, manifest) : Plan.createForReplay(seed, profile, manifest);
+        return replay == null
+                ? Plan.create(seed, profile, manifest)
+                : Plan.createForReplay(seed, profile, manifest, replay);
     }
 
     /** Returns a copy for publication, without the manifest's environment values, which may be passwords. */

@@ -2,6 +2,8 @@ package dev.effectcert.plan;
 
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.experiment.ScenarioCatalog;
+import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
@@ -76,22 +78,24 @@ public final class Plan {
                 seed, profile, manifest, schedule, gatedSteps, plan -> Sha256.digestBytes(plan.encodeSchedule()));
     }
 
-    /** Creates a plan without a main deployment, whose quiet window only covers the engine's last permitted resend. */
-    public static Plan createForReplay(long seed, Profile profile, Manifest manifest) {
+    /** Creates a plan without a main deployment. If {@code experiment} is a scenario, it is judged as one. */
+    public static Plan createForReplay(long seed, Profile profile, Manifest manifest, Experiment experiment) {
         Admission.checkManifest(profile, manifest);
-        Thresholds thresholds = Thresholds.derive(profile.windows(), manifest.timings())
-                .withQuietWindow(manifest.timings()
-                        .redeliveryHorizon()
-                        .plus(profile.windows().redeliverySlack()));
+        List<Scenario> scenarios = ScenarioCatalog.listScenarios(
+                        manifest, profile.faults().stagedRounds())
+                .stream()
+                .filter(scenario -> scenario.experiment().equals(experiment))
+                .map(scenario -> new Scenario(scenario.name(), experiment, true))
+                .toList();
         return new Plan(
                 profile,
                 manifest,
                 new PlanSettings(
                         false,
-                        thresholds,
+                        Thresholds.derive(profile.windows(), manifest.timings()),
                         Payloads.Settings.derive(seed, profile.load()),
                         Collections.emptySortedSet()),
-                new Schedule(List.of(), List.of(), List.of()),
+                new Schedule(List.of(), List.of(), List.of(), scenarios, List.of(), List.of(), PairSchedule.EMPTY),
                 plan -> Sha256.digestBytes(plan.encodeSchedule()));
     }
 

@@ -51,6 +51,29 @@ public record Profile(
         return Optional.ofNullable(experiments).filter(Experiments::enabled);
     }
 
+    public Profile withQuietFloor(Duration quietFloor) {
+        Windows otherWindows = new Windows(
+                quietFloor,
+                windows.drainDeadline(),
+                windows.redeliverySlack(),
+                windows.barrierTimeout(),
+                windows.serviceTimeout(),
+                windows.canaryLapse(),
+                windows.progressTimeout());
+        return new Profile(
+                name,
+                hosts,
+                workflows,
+                steps,
+                guarantees,
+                load,
+                races,
+                faults,
+                experiments,
+                otherWindows,
+                timingBounds);
+    }
+
     /**
      * Each distribution maps a value to its weight.
      *

@@ -9,10 +9,6 @@ import java.util.List;
 record Thresholds(Duration quietWindow, Duration drainDeadline, Duration stall, Duration serviceDelay) {
     private static final Duration MAX_STALL = Duration.ofSeconds(1);
 
-    Thresholds withQuietWindow(Duration otherWindow) {
-        return new Thresholds(otherWindow, drainDeadline, stall, serviceDelay);
-    }
-
     static Thresholds derive(Profile.Windows windows, Timings timings) {
         Duration horizon = timings.redeliveryHorizon();
         Duration resendLimit = horizon.plus(windows.redeliverySlack());

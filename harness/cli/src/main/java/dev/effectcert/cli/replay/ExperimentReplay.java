@@ -27,7 +27,8 @@ public record ExperimentReplay(String engine, Profile profile, long seed) {
 
     public RunResult runExperiment(Experiment experiment, Path outputDirectory)
             throws IOException, InterruptedException {
-        Plan plan = Plan.createForReplay(seed, profile, Manifests.load(EngineLocator.locateManifest(engine)));
+        Plan plan =
+                Plan.createForReplay(seed, profile, Manifests.load(EngineLocator.locateManifest(engine)), experiment);
         LocalRun run = new LocalRun(
                 RunIds.generateId(),
                 PlanOptions.of(engine, profile.name(), seed),

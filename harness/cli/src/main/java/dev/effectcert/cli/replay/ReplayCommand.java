@@ -8,6 +8,7 @@ import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunIds;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Finding;
@@ -29,9 +30,9 @@ import picocli.CommandLine.Parameters;
         description = "Runs the experiment of one finding again, on one cell.",
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {
-            "0:the experiment ran without a violation",
+            "0:the fault was applied, and no violation followed",
             "1:a violation recurred",
-            "2:the replay was blocked, or only the whole run reproduces the finding",
+            "2:the replay was blocked or confirms no fix, or only the whole run reproduces the finding",
             "3:runner_blocked, or an internal error",
             "64:usage error"
         })
@@ -76,36 +77,42 @@ public final class ReplayCommand implements Callable<Integer> {
             return ExitCodes.BLOCKED;
         }
 
-        ExperimentReplay replay = new ExperimentReplay(engine, run.profile(), run.seed());
-        if (replayUntilFailure(replay, selection.experiments(), run)) {
+        if (replayUntilFailure(engine, selection.experiments(), stored)) {
             return ExitCodes.FAIL;
         }
-        int exitCode = verdicts.stream()
-                .mapToInt(verdict -> verdict.outcome().getExitCode())
-                .max()
-                .orElseThrow();
+        int exitCode =
+                verdicts.stream().mapToInt(ReplaySummary::getExitCode).max().orElseThrow();
+        List<Finding> originalFindings =
+                finding == null ? stored.getExperiment(target).findings() : List.of(finding);
         // With another build, the violation of another experiment could be a defect that was not meant to be fixed.
-        if (finding != null
-                && finding.reason().getStatus() == Status.UNMET
-                && verdicts.getLast().buildDigest().equals(run.buildDigest())) {
+        if (exitCode == ExitCodes.RUNNER_BLOCKED
+                || originalFindings.stream().noneMatch(ReplayWindow::isAgainstEngine)
+                || !verdicts.getLast().buildDigest().equals(run.buildDigest())) {
+            return exitCode;
+        }
+        boolean isViolation = finding != null && finding.reason().getStatus() == Status.UNMET;
+        if (isViolation || exitCode == ExitCodes.PASS) {
             printText(
                     "%s did not recur with the same build, so it depends on timing and this replay cannot confirm a fix.\n"
-                            .formatted(finding.id()));
-            if (replayUntilFailure(replay, selection.listAlternatives(finding, stored.getCells()), run)) {
-                return ExitCodes.FAIL;
-            }
+                            .formatted(finding == null ? "The finding of " + target : finding.id()));
         }
-        return exitCode;
+        return finding != null
+                        && isViolation
+                        && replayUntilFailure(engine, selection.listAlternatives(finding, stored.getCells()), stored)
+                ? ExitCodes.FAIL
+                : ExitCodes.BLOCKED;
     }
 
     /** Returns whether one of {@code experiments} failed. */
-    private boolean replayUntilFailure(ExperimentReplay replay, List<Experiment> experiments, RunDescription run)
+    private boolean replayUntilFailure(String engine, List<Experiment> experiments, StoredRun stored)
             throws IOException, InterruptedException {
+        RunDescription run = stored.getEvidence().getRun();
         for (Experiment experiment : experiments) {
             printText(
                     "Replaying experiment %s. %s\n".formatted(experiment.computeId(), experiment.describeExperiment()));
             Path directory = verdicts.isEmpty() ? outputDirectory : outputDirectory.resolve(experiment.computeId());
-            RunResult result = replay.runExperiment(experiment, directory);
+            Profile profile = run.profile().withQuietFloor(ReplayWindow.computeQuietFloor(stored, experiment));
+            RunResult result = new ExperimentReplay(engine, profile, run.seed()).runExperiment(experiment, directory);
             verdicts.add(result.verdict());
             printText(ReplaySummary.formatSummary(result, run.buildDigest(), directory));
             if (result.verdict().outcome() == Outcome.FAIL) {

@@ -1,5 +1,6 @@
 package dev.effectcert.cli.replay;
 
+import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.bundle.Bundle;
@@ -8,6 +9,7 @@ import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.text.FindingHistory;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
@@ -37,8 +39,7 @@ final class ReplaySummary {
             text.append(
                     "The fault was not injected into this build, so the replay neither confirms nor refutes a fix. A fix often removes the request at which the fault was injected: confirm it with run --profile thorough.\n");
         }
-        Coverage.Experiments experiments = verdict.coverage().experiments();
-        if (experiments != null && experiments.requiredInapplicable() > 0) {
+        if (hasInapplicableFault(verdict)) {
             text.append(
                     "A fault could not be applied, so the replay confirms no fix. explain says why, given this experiment's id.\n");
         }
@@ -48,5 +49,17 @@ final class ReplaySummary {
                                 TerminalText.formatSeconds(verdict.timings().totalMs()),
                                 outputDirectory.resolve("report.html")))
                 .toString();
+    }
+
+    /** A pass in which the fault had nothing to act on confirms no fix. */
+    static int getExitCode(Verdict verdict) {
+        return verdict.outcome() == Outcome.PASS && hasInapplicableFault(verdict)
+                ? ExitCodes.BLOCKED
+                : verdict.outcome().getExitCode();
+    }
+
+    private static boolean hasInapplicableFault(Verdict verdict) {
+        Coverage.Experiments experiments = verdict.coverage().experiments();
+        return experiments != null && experiments.requiredInapplicable() > 0;
     }
 }

@@ -120,7 +120,7 @@ public final class CheckerSuite {
         Predicate<Finding> isValid = createQuietFilter();
         cells.findings().stream()
                 .filter(row -> isValid.test(row.finding()))
-                .forEach(row -> results.runCheck(row.requirement(), findings -> findings.accept(row.finding())));
+                .forEach(row -> results.addCellFinding(row.requirement(), row.finding()));
     }
 
     /** All deployments share the drain deadline. If one of them overran it, the quiet ones do not show a fault of the lab. */

@@ -110,6 +110,14 @@ public final class ResultTable {
                 .orElse(true);
     }
 
+    /** A replay shows too little to meet the rows that it omits, but a finding of its cell counts in any row. */
+    public void addCellFinding(Requirement requirement, Finding finding) {
+        if (inapplicableReasons.remove(requirement, Reason.NOT_REPLAYED)) {
+            rows.put(requirement, new FindingCollector());
+        }
+        runCheck(requirement, findings -> findings.accept(finding));
+    }
+
     /** Makes the row of a declared capability inapplicable. */
     public void markUntested(Requirement requirement) {
         rows.remove(requirement);
