@@ -1,9 +1,13 @@
 import os
+import socket
 import unittest
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
+from time import monotonic, sleep
+from unittest.mock import Mock
 
-from effectcert import GatewayClient, RefusalError, Schedule, Step, StepFailureError, find_tick_step
+from effectcert import GatewayClient, RefusalError, Schedule, Step, StepFailureError, find_tick_step, serve_host
 
 STEP = Step(stepToken="token", payload="payload", dependsOn=[], gated=False)
 
@@ -60,3 +64,26 @@ class GatewayClientTest(unittest.TestCase):
         gateway, requests = self.start_gateway()
         self.assertRaises(ZeroDivisionError, gateway.probe_claim, "d", "logical", lambda: 1 / 0)
         self.assertEqual(requests[1], '/v1/claim-results {"dispatchId": "d", "won": false}')
+
+
+class ServeHostTest(unittest.TestCase):
+    def test_routes_the_deletion_of_a_schedule(self) -> None:
+        host = Mock(create_schedule=Mock(), delete_schedule=Mock())
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        os.environ["EFFECTCERT_PORT"] = str(port)
+        Thread(target=serve_host, args=[host], daemon=True).start()
+        connection = HTTPConnection("127.0.0.1", port)
+        self.addCleanup(connection.close)
+        deadline = monotonic() + 60
+        while connection.sock is None:
+            try:
+                connection.connect()
+            except ConnectionRefusedError:
+                self.assertLess(monotonic(), deadline)
+                sleep(0.01)
+
+        connection.request("DELETE", "/v1/schedules/a%2Fb")
+
+        self.assertEqual(connection.getresponse().status, 200)
+        host.delete_schedule.assert_called_once_with("a/b")

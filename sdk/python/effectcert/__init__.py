@@ -242,7 +242,7 @@ def serve_host(host: EngineHost) -> None:
         def log_request(self, code: int | str = "-", size: int | str = "-") -> None:
             """Disable the access log."""
 
-        do_GET = do_POST
+        do_GET = do_DELETE = do_POST
 
     class Server(ThreadingHTTPServer):
         request_queue_size = 1024
