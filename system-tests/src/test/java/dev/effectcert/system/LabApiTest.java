@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -156,6 +157,15 @@ class LabApiTest {
         Path movedLogs = Files.move(directory.resolve("fetched/logs"), directory.resolve("moved-logs"));
         assertThat(runAs("admin", "lab purge fetched", 1)).containsPattern("logs/\\S+ is missing");
         Files.move(movedLogs, directory.resolve("fetched/logs"));
+        Path log;
+        try (Stream<Path> logs = Files.find(
+                directory.resolve("fetched/logs"), 2, (_, file) -> file.isRegularFile() && file.size() > 0)) {
+            log = logs.findFirst().orElseThrow();
+        }
+        byte[] logContent = Files.readAllBytes(log);
+        Files.write(log, new byte[logContent.length]);
+        assertThat(runAs("admin", "lab purge fetched", 1)).contains(log.getFileName() + " is missing, or differs");
+        Files.write(log, logContent);
         assertThat(countStreamFiles(runId)).isEqualTo(3);
 
         runAs("admin", "lab purge fetched", 0);

@@ -7,16 +7,22 @@ import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.evidence.stream.FileSync;
 import dev.effectcert.lab.api.ResultFile;
 import dev.effectcert.lab.api.RunStatus;
+import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.verdict.Verdict;
-import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -52,16 +58,37 @@ final class PurgeCommand extends ClientCommand {
         return ExitCodes.PASS;
     }
 
-    /** The certificate does not cover the logs, so they are compared with the lab's listing. */
+    /** The certificate does not cover the logs, so they are compared with the lab's own. */
     private List<String> checkLogs(LabClient client, String runId) throws IOException, InterruptedException {
-        return client.listFiles(runId).stream()
-                .filter(file -> file.path().startsWith(RunExecution.LOG_DIRECTORY + "/") && !hasCopy(file))
-                .map(file -> file.path() + " is missing, or its size is not " + file.bytes() + " bytes")
+        List<String> logPaths = client.listFiles(runId).stream()
+                .map(ResultFile::path)
+                .filter(path -> path.startsWith(RunExecution.LOG_DIRECTORY + "/"))
                 .toList();
+        List<String> problems = new ArrayList<>();
+        if (logPaths.isEmpty()) {
+            return problems;
+        }
+        try (ScratchDirectory scratch = ScratchDirectory.createIn(PathUtils.getTempDirectory())) {
+            client.downloadReports(runId, scratch.resolve("reports.zip"));
+            try (ZipFile reports = new ZipFile(scratch.resolve("reports.zip").toFile())) {
+                for (String path : logPaths) {
+                    if (!hasCopy(reports, path)) {
+                        problems.add(path + " is missing, or differs from the lab's file");
+                    }
+                }
+            }
+        }
+        return problems;
     }
 
-    private boolean hasCopy(ResultFile file) {
-        File copy = directory.resolve(file.path()).toFile();
-        return copy.isFile() && copy.length() == file.bytes();
+    private boolean hasCopy(ZipFile reports, String path) throws IOException {
+        ZipEntry entry = reports.getEntry(path);
+        if (entry == null || !Files.isRegularFile(directory.resolve(path))) {
+            return false;
+        }
+        try (InputStream original = reports.getInputStream(entry);
+                InputStream copy = Files.newInputStream(directory.resolve(path))) {
+            return IOUtils.contentEquals(original, copy);
+        }
     }
 }

@@ -51,8 +51,9 @@ public final class FetchCommand extends ClientCommand {
         }
         Path directory =
                 Objects.requireNonNullElse(requestedDirectory, OutputDirectories.DEFAULT_PARENT.resolve(run.runId()));
-        OutputDirectories.createDirectory(directory);
-        System.out.print(fetchResults(client, run, directory));
+        try (var _ = OutputDirectories.claimDirectory(directory)) {
+            System.out.print(fetchResults(client, run, directory));
+        }
         System.out.print(StatusText.formatOtherFailures(
                 run, client.getHistory(run.submission().buildDigest())));
         return ExitCodes.PASS;

@@ -77,11 +77,17 @@ public final class SubmitCommand extends ClientCommand {
                 : YamlFiles.readTree(Path.of(profile)).toString();
         Build build = client.uploadBuild(
                 EngineLocator.locateManifest(engine), contents -> System.err.print(BuildText.formatSummary(contents)));
-        if (outputDirectory != null) {
-            OutputDirectories.createDirectory(outputDirectory);
+        try (var _ = outputDirectory == null ? null : OutputDirectories.claimDirectory(outputDirectory)) {
+            return submitRun(
+                    client,
+                    build,
+                    new RunRequest(
+                            build.buildId(), profileYaml == null ? profile : null, profileYaml, seed, idempotencyKey));
         }
-        RunStatus run = client.submitRun(new RunRequest(
-                build.buildId(), profileYaml == null ? profile : null, profileYaml, seed, idempotencyKey));
+    }
+
+    private int submitRun(LabClient client, Build build, RunRequest request) throws IOException, InterruptedException {
+        RunStatus run = client.submitRun(request);
         System.err.println("Submitted build " + build.buildDigest() + " with seed "
                 + run.submission().seed());
         System.out.println(run.runId());

@@ -93,8 +93,9 @@ public final class LocalRun {
         if (replay == null) {
             Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
         }
-        OutputDirectories.createDirectory(outputDirectory);
-        Files.writeString(outputDirectory.resolve(MANIFEST_PATH_FILE), manifestFile.toAbsolutePath() + "\n");
+        try (var _ = OutputDirectories.claimDirectory(outputDirectory)) {
+            Files.writeString(outputDirectory.resolve(MANIFEST_PATH_FILE), manifestFile.toAbsolutePath() + "\n");
+        }
     }
 
     /** Returns a value of {@code --engine} that selects the build of the local run in {@code outputDirectory}. */

@@ -94,14 +94,15 @@ public final class SelftestCommand implements Callable<Integer> {
         checks.requireRange("--seeds", seedCount, 1, 10_000);
         checks.requireRange("--parallel", parallelism, 1, 1_000);
         List<Expectation> expectations = selectExpectations();
-        OutputDirectories.createDirectory(outputDirectory);
-        System.err.printf("Starting %s runs, at most %s at a time%n", expectations.size() * seedCount, parallelism);
+        try (var _ = OutputDirectories.claimDirectory(outputDirectory)) {
+            System.err.printf("Starting %s runs, at most %s at a time%n", expectations.size() * seedCount, parallelism);
 
-        SelftestReport report = SelftestReport.fromTrials(runTrials(expectations, parallelism));
-        String json = Json.MAPPER.valueToTree(report).toPrettyString() + "\n";
-        Files.writeString(outputDirectory.resolve("selftest.json"), json);
-        System.out.print(printsJson ? json : report.formatMatrix());
-        return report.unexpectedCount() == 0 ? ExitCodes.PASS : ExitCodes.FAIL;
+            SelftestReport report = SelftestReport.fromTrials(runTrials(expectations, parallelism));
+            String json = Json.MAPPER.valueToTree(report).toPrettyString() + "\n";
+            Files.writeString(outputDirectory.resolve("selftest.json"), json);
+            System.out.print(printsJson ? json : report.formatMatrix());
+            return report.unexpectedCount() == 0 ? ExitCodes.PASS : ExitCodes.FAIL;
+        }
     }
 
     private List<Expectation> selectExpectations() {

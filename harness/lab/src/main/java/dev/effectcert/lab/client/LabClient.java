@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -43,6 +44,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of the lab API. A refusal is a {@link dev.effectcert.transport.HttpStatusException}. */
 public final class LabClient implements AutoCloseable {
+    /** Holds the files of {@link #fetchResults} until they are complete. */
+    public static final String DOWNLOAD_DIRECTORY = ".effectcert-download";
+
+    private static final String REPORTS_ARCHIVE = "reports.zip";
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -134,20 +139,34 @@ public final class LabClient implements AutoCloseable {
         }
     }
 
-    /** Fills the empty {@code directory} with the run's output directory. Purged evidence is left out. */
+    /** Fills the empty {@code directory} with the run's output directory, once all is downloaded. Purged evidence is left out. */
     public void fetchResults(RunStatus run, Path directory) throws IOException, InterruptedException {
-        for (String name : run.evidencePurged() ? List.of("reports.zip") : List.of("reports.zip", "evidence.zip")) {
-            try (ScratchDirectory scratch = ScratchDirectory.createIn(directory)) {
-                transferFile(
-                        "GET", getRunPath(run.runId()) + "/" + name, BodyPublishers.noBody(), scratch.resolve(name));
-                ArchiveExtractor.extractStoredArchive(scratch.resolve(name), scratch.resolve("files"));
-                try (Stream<Path> entries = Files.list(scratch.resolve("files"))) {
-                    for (Path entry : entries.toList()) {
-                        Files.move(entry, directory.resolve(entry.getFileName()));
-                    }
+        try (ScratchDirectory scratch =
+                new ScratchDirectory(Files.createDirectories(directory.resolve(DOWNLOAD_DIRECTORY)))) {
+            List<Path> entries = new ArrayList<>();
+            for (String name :
+                    run.evidencePurged() ? List.of(REPORTS_ARCHIVE) : List.of(REPORTS_ARCHIVE, "evidence.zip")) {
+                Path extracted = scratch.resolve(name + ".extracted");
+                downloadArchive(run.runId(), name, scratch.resolve(name));
+                ArchiveExtractor.extractStoredArchive(scratch.resolve(name), extracted);
+                Files.delete(scratch.resolve(name));
+                try (Stream<Path> files = Files.list(extracted)) {
+                    files.forEach(entries::add);
                 }
             }
+            for (Path entry : entries) {
+                Files.move(entry, directory.resolve(entry.getFileName()));
+            }
         }
+    }
+
+    /** Downloads a zip of the run's output directory without {@code evidence/}. */
+    public void downloadReports(String runId, Path file) throws IOException, InterruptedException {
+        downloadArchive(runId, REPORTS_ARCHIVE, file);
+    }
+
+    private void downloadArchive(String runId, String name, Path file) throws IOException, InterruptedException {
+        transferFile("GET", getRunPath(runId) + "/" + name, BodyPublishers.noBody(), file);
     }
 
     /** Lists the run's output directory without {@code evidence/}. */
