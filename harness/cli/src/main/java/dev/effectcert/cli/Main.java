@@ -80,7 +80,11 @@ public final class Main {
 
     static int executeCommand(CommandLine commandLine, String... arguments) {
         try {
-            return commandLine.execute(arguments);
+            int exitCode = commandLine.execute(arguments);
+            // A PrintStream hides a write error, such as a full disk.
+            return exitCode == ExitCodes.PASS && System.out.checkError()
+                    ? reportFailure(new EnvironmentException("cannot write to standard output"), commandLine.getErr())
+                    : exitCode;
         } catch (Error e) {
             return reportFailure(e, commandLine.getErr());
         }

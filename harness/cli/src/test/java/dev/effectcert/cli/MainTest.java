@@ -3,8 +3,10 @@ package dev.effectcert.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -77,6 +79,22 @@ class MainTest {
         execute(Main.createCommandLine(), "plan", "--engine", "\033[2Jabsent.yaml");
 
         assertThat(stderr.toString()).contains("?[2Jabsent.yaml");
+    }
+
+    @Test
+    void shouldExit3WhenStandardOutputIsFull() throws IOException {
+        PrintStream originalStdout = System.out;
+        try (PrintStream fullDisk = new PrintStream("/dev/full", StandardCharsets.UTF_8)) {
+            System.setOut(fullDisk);
+            assertThat(executeSubcommand(() -> {
+                        System.out.println("{}");
+                        return 0;
+                    }))
+                    .isEqualTo(3);
+        } finally {
+            System.setOut(originalStdout);
+        }
+        assertThat(stderr.toString()).contains("cannot write to standard output");
     }
 
     private int executeSubcommand(Callable<Integer> command) {
