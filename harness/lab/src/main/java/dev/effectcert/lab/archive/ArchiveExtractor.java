@@ -11,6 +11,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Set;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.GZIPInputStream;
@@ -19,6 +20,7 @@ import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.compress.archivers.zip.ZipMethod;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.TaggedIOException;
@@ -34,6 +36,12 @@ public final class ArchiveExtractor {
     private static final int MAX_TAR_HEADER_BYTES = 64 << 10;
     private static final int SIGNATURE_BYTES = 512;
     private static final int TAR_END_MARKER_BYTES = 1024;
+    // The library also accepts XZ and Zstandard, but needs optional dependencies for them.
+    private static final Set<Integer> ZIP_METHODS = Set.of(
+            ZipMethod.STORED.getCode(),
+            ZipMethod.DEFLATED.getCode(),
+            ZipMethod.ENHANCED_DEFLATED.getCode(),
+            ZipMethod.BZIP2.getCode());
 
     private final EntryWriter writer;
     private long remainingMetadataBytes = Long.MAX_VALUE;
@@ -97,6 +105,11 @@ public final class ArchiveExtractor {
                         .get()) {
             remainingMetadataBytes = Long.MAX_VALUE;
             for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
+                EntryWriter.require(
+                        ZIP_METHODS.contains(entry.getMethod()),
+                        entry.getName(),
+                        "is compressed with method %s (%s); create the zip with Deflate"
+                                .formatted(entry.getMethod(), ZipMethod.getMethodByCode(entry.getMethod())));
                 try (CheckedInputStream content = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
                     extractZipEntry(entry, content);
                     EntryWriter.require(

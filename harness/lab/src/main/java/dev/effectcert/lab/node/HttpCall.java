@@ -55,7 +55,7 @@ public record HttpCall(RoutingContext routing, Context eventLoop) {
             THREADS.execute(() -> {
                 try {
                     handler.handleCall(call);
-                } catch (IOException | InterruptedException | RuntimeException e) {
+                } catch (IOException | InterruptedException | RuntimeException | Error e) {
                     call.eventLoop.runOnContext(_ -> routing.fail(e));
                 }
             });

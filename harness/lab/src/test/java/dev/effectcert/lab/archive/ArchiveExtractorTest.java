@@ -24,6 +24,8 @@ import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,6 +186,21 @@ class ArchiveExtractorTest {
     void shouldRefuseUnknownFormat() throws IOException {
         Files.writeString(getArchive(), "name: engine");
         assertRefusal("zip, tar or tar.gz");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"95, XZ", "93, ZSTD", "14, LZMA"})
+    void shouldNameAnUnsupportedZipMethod(int method, String methodName) throws IOException {
+        ZipArchiveEntry entry = new ZipArchiveEntry("engine.yaml");
+        entry.setMethod(method);
+        entry.setCrc(0);
+        entry.setSize(1);
+        entry.setCompressedSize(1);
+        try (ZipArchiveOutputStream zip = new ZipArchiveOutputStream(getArchive())) {
+            zip.addRawArchiveEntry(entry, new ByteArrayInputStream(new byte[1]));
+        }
+
+        assertRefusal("is compressed with method %s (%s)".formatted(method, methodName));
     }
 
     private byte[] readUncompressedArchive() throws IOException {
