@@ -45,6 +45,7 @@ final class RunComparison {
                         .allMatch(verdict -> verdict.requirements().stream().anyMatch(row -> row.id() == id)))
                 .filter(id ->
                         before.getResult(id).reason() != after.getResult(id).reason())
+                .sorted(Comparator.comparing(id -> after.getResult(id).status()))
                 .map(id -> "  %s: %s -> %s\n"
                         .formatted(
                                 id.getCode(),
