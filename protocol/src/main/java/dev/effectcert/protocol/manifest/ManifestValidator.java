@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what the types of a manifest's fields do not express. */
@@ -94,6 +95,9 @@ final class ManifestValidator {
                     path + ".builtIn",
                     "excludes command and readinessCommand");
             validatePlaceholders(path + ".arguments", service.listArguments());
+            if (service.builtIn() == BuiltInService.REDIS) {
+                validateRedisDurability(path + ".arguments", service.listArguments());
+            }
         }
         validateProcess(path, service.environment(), service.startTimeout());
         validatePlaceholders(path + ".readinessCommand", service.readinessCommand());
@@ -159,6 +163,18 @@ final class ManifestValidator {
                         field,
                         "${" + name + "} is not defined; the variables here are " + String.join(", ", variables));
             }
+        }
+    }
+
+    private void validateRedisDurability(String path, List<String> arguments) {
+        String options = String.join(" ", arguments);
+        for (String setting : List.of("appendonly yes", "appendfsync always", "no-appendfsync-on-rewrite no")) {
+            String otherValue = "(?i)--" + setting.replace(" ", "\\s++(?!") + "\\b)";
+            checks.require(
+                    !Pattern.compile(otherValue).matcher(options).find(),
+                    path,
+                    "must keep --%s, because the built-in Redis syncs every write; use command for another configuration"
+                            .formatted(setting));
         }
     }
 }

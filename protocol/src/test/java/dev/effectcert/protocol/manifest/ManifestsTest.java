@@ -85,6 +85,8 @@ class ManifestsTest {
             [./db]          | []                       | services[0].command: must name a program
             [./db]          | [./db, null]             | services[0].command[1]: a value is required
             command: [./db] | builtIn: mysql           | services[0].builtIn: expected one of
+            command: [./db] | builtIn: redis, arguments: [--appendfsync, everysec] | services[0].arguments: must keep --appendfsync always
+            command: [./db] | builtIn: redis, arguments: [--AppendOnly No] | services[0].arguments: must keep --appendonly yes
             claimLink: true | builtIn: redis           | services[0].builtIn: excludes command
             claimLink: true | arguments: [a]           | services[0].arguments: needs builtIn
             claimLink: true | claimLink: maybe         | services[0].claimLink: expected true or false

@@ -10,8 +10,9 @@ fi
 
 if [[ $1 == start ]]; then
   # By default Redis replies before it syncs, and a crash would undo acknowledged writes.
-  exec redis-server --bind 127.0.0.1 --port "$EFFECTCERT_PORT" --dir "$EFFECTCERT_DATA_DIRECTORY" \
-    --appendonly yes --appendfsync always --save "" "${@:2}"
+  # The last value of an option holds, so these follow the manifest's, which can include a file.
+  exec redis-server --bind 127.0.0.1 --port "$EFFECTCERT_PORT" --dir "$EFFECTCERT_DATA_DIRECTORY" --save "" "${@:2}" \
+    --appendonly yes --appendfsync always --no-appendfsync-on-rewrite no
 fi
 # Redis accepts connections while it still loads its log.
 [[ $(redis-cli -h 127.0.0.1 -p "$EFFECTCERT_PORT" dbsize 2>&1) =~ ^[0-9]+$ ]]
