@@ -4,7 +4,6 @@ import dev.effectcert.agent.api.AgentEndpoints;
 import dev.effectcert.agent.api.AgentEndpoints.AssignRequest;
 import dev.effectcert.agent.api.AgentEndpoints.Caller;
 import dev.effectcert.agent.api.AgentEndpoints.DroppedAgents;
-import dev.effectcert.agent.api.AgentEndpoints.LogSizes;
 import dev.effectcert.agent.api.AgentEndpoints.Seals;
 import dev.effectcert.agent.api.Assignment;
 import dev.effectcert.experiment.cell.CellCapacity;
@@ -112,9 +111,7 @@ public final class AgentServer implements AutoCloseable {
         server.addRoute(
                 AgentEndpoints.FORCE_SEAL,
                 request -> new Seals(runs.getSession(request.caller()).forceSeal(request.harnessFailure())));
-        server.addRoute(
-                AgentEndpoints.LIST_LOGS,
-                caller -> new LogSizes(openLogs(caller).listLogs()));
+        server.addRoute(AgentEndpoints.LIST_LOGS, caller -> openLogs(caller).listLogs());
         server.addRoute(
                 AgentEndpoints.READ_LOG,
                 request -> openLogs(request.caller()).readLog(request.path(), request.offset()));

@@ -194,7 +194,7 @@ class AgentServerTest {
                 .until(() -> client.pollProgress(null), polled -> polled.failure() != null);
         assertThat(progress.phaseDone()).isFalse();
         assertThat(progress.failure().kind()).isEqualTo(Progress.Failure.Kind.ENGINE_START);
-        assertThat(progress.failure().message()).contains("exited with code 9", "incarnation 3 of node");
+        assertThat(progress.failure().message()).contains("exited with code 9", "incarnation 3 of ${NAME}");
 
         assertThat(client.prepareSeal()).isFalse();
         assertThat(client.commitSeal()).isEmpty();

@@ -1,5 +1,6 @@
 package dev.effectcert.coordinator;
 
+import dev.effectcert.agent.api.IncompleteLogsException;
 import dev.effectcert.protocol.config.Durations;
 import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
@@ -30,9 +31,10 @@ record LogCollector(AgentGroup agents, Path directory) {
      */
     List<String> collectLogs() throws IOException, InterruptedException {
         Map<AgentHandle, String> problems = new ConcurrentHashMap<>();
+        Map<AgentHandle, String> omissions = new ConcurrentHashMap<>();
         List<AgentHandle> pending = agents.agents();
         for (int attempt = 0; attempt < MAX_ATTEMPTS && !pending.isEmpty(); attempt++) {
-            downloadLogs(pending, problems);
+            downloadLogs(pending, problems, omissions);
             pending = pending.stream().filter(problems::containsKey).toList();
             if (!pending.isEmpty()) {
                 // A failed write can also be due to a file name that the engine chose, which no retry would fix.
@@ -41,6 +43,7 @@ record LogCollector(AgentGroup agents, Path directory) {
             }
             pending = pending.stream().filter(agent -> !agent.isSilent()).toList();
         }
+        problems.putAll(omissions);
         List<String> missingLogs = agents.agents().stream()
                 .filter(problems::containsKey)
                 .map(agent ->
@@ -54,7 +57,8 @@ record LogCollector(AgentGroup agents, Path directory) {
     }
 
     /** Only an agent that responds gets the long timeout of a transfer. */
-    private void downloadLogs(List<AgentHandle> pending, Map<AgentHandle, String> problems)
+    private void downloadLogs(
+            List<AgentHandle> pending, Map<AgentHandle, String> problems, Map<AgentHandle, String> omissions)
             throws InterruptedException {
         new AgentGroup(pending, agents.timeout()).excludeSilent().probeAgents();
         List<AgentHandle> responsive = new ArrayList<>();
@@ -70,6 +74,9 @@ record LogCollector(AgentGroup agents, Path directory) {
             try {
                 agent.getClient().downloadLogs(directory);
                 problems.remove(agent);
+            } catch (IncompleteLogsException e) {
+                problems.remove(agent);
+                omissions.put(agent, String.valueOf(e.getMessage()));
             } catch (RuntimeException e) {
                 if (e instanceof HttpStatusException refusal && refusal.getStatus() == 404) {
                     problems.put(

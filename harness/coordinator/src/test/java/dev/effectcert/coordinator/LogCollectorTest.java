@@ -3,6 +3,7 @@ package dev.effectcert.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.agent.api.IncompleteLogsException;
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.transport.HttpStatusException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,22 @@ class LogCollectorTest {
                 .singleElement()
                 .asString()
                 .contains("logs of agent 0 are missing", "no longer has them");
+    }
+
+    @Test
+    void shouldReportWhatAnAgentOmitsWithoutDownloadingAgain() throws Exception {
+        AtomicInteger downloadCount = new AtomicInteger();
+        FakeAgent agent = new FakeAgent(0) {
+            @Override
+            public void downloadLogs(Path target) {
+                downloadCount.incrementAndGet();
+                throw new IncompleteLogsException("host-0 has too many files");
+            }
+        };
+
+        assertThat(new LogCollector(FakeAgent.createGroup(TIMEOUT, agent), directory).collectLogs())
+                .containsExactly("The logs of agent 0 are missing or incomplete: host-0 has too many files");
+        assertThat(downloadCount).hasValue(1);
     }
 
     @Test

@@ -59,7 +59,11 @@ public interface AgentClient {
      */
     List<StreamSeal> forceSeal(@Nullable String harnessFailure);
 
-    /** Copies the logs of the agent's hosts and services into {@code directory}. File names differ between agents. */
+    /**
+     * Copies the logs of the agent's hosts and services into {@code directory}. File names differ between agents.
+     *
+     * @throws IncompleteLogsException after the copy, if the agent left any out
+     */
     void downloadLogs(Path directory);
 
     /** Ends the run's processes, removes its directories, and frees its threads and sockets. */

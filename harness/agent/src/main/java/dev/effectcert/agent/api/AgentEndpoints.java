@@ -3,10 +3,10 @@ package dev.effectcert.agent.api;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.supervisor.engine.LogListing;
 import dev.effectcert.transport.Empty;
 import dev.effectcert.transport.Endpoint;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The wire form of {@link AgentClient}. */
@@ -33,8 +33,8 @@ public final class AgentEndpoints {
             new Endpoint<>("/agent/v1/commit-seal", Caller.class, Seals.class);
     public static final Endpoint<ForceSealRequest, Seals> FORCE_SEAL =
             new Endpoint<>("/agent/v1/force-seal", ForceSealRequest.class, Seals.class);
-    public static final Endpoint<Caller, LogSizes> LIST_LOGS =
-            new Endpoint<>("/agent/v1/list-logs", Caller.class, LogSizes.class);
+    public static final Endpoint<Caller, LogListing> LIST_LOGS =
+            new Endpoint<>("/agent/v1/list-logs", Caller.class, LogListing.class);
     public static final Endpoint<LogRequest, byte[]> READ_LOG =
             new Endpoint<>("/agent/v1/read-log", LogRequest.class, byte[].class);
     public static final Endpoint<Caller, Empty> RELEASE_RUN =
@@ -67,9 +67,6 @@ public final class AgentEndpoints {
 
     /** Asks for the next chunk of the log file {@code path}, from the byte {@code offset}. */
     public record LogRequest(Caller caller, String path, long offset) {}
-
-    /** Maps the relative path of each log file to its size in bytes. */
-    public record LogSizes(Map<String, Long> files) {}
 
     /** Holds no streams if the seal was aborted. */
     public record Seals(List<StreamSeal> streams) {}

@@ -10,6 +10,7 @@ import dev.effectcert.agent.api.AgentEndpoints.PollRequest;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.supervisor.engine.LogListing;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.JsonClient;
@@ -100,7 +101,8 @@ public final class HttpAgentClient implements AgentClient {
     @Override
     public void downloadLogs(Path directory) {
         Path root = directory.toAbsolutePath().normalize();
-        callAgent(AgentEndpoints.LIST_LOGS, caller).files().forEach((path, size) -> {
+        LogListing logs = callAgent(AgentEndpoints.LIST_LOGS, caller);
+        logs.files().forEach((path, size) -> {
             Path file = root.resolve(path).normalize();
             if (!file.startsWith(root)) {
                 throw new IllegalStateException("agent " + address + " listed the log '" + path + "' outside " + root);
@@ -111,6 +113,9 @@ public final class HttpAgentClient implements AgentClient {
                 throw new UncheckedIOException("cannot write " + file, e);
             }
         });
+        if (!logs.omissions().isEmpty()) {
+            throw new IncompleteLogsException(String.join("; ", logs.omissions()));
+        }
     }
 
     @Override

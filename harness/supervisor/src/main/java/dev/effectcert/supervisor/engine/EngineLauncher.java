@@ -85,13 +85,24 @@ public final class EngineLauncher implements AutoCloseable {
 
     /** The message quotes the command before expansion, because an expanded one can hold the gateway token. */
     EngineStartException createStartException(EngineCommand command, String problem) {
-        String output = runDirectory.readOutputTail(command.processName()).replaceAll("[\\p{Cc}&&[^\n\t]]", "?");
+        String output = OutputExcerpt.selectLines(OutputExcerpt.redactValues(
+                        runDirectory.readOutputTail(command.processName()), listSecrets(command)))
+                .replaceAll("[\\p{Cc}&&[^\n\t]]", "?");
         return new EngineStartException("%s %s\n  command: %s\n  last output:%s"
                 .formatted(
                         command.processName(),
                         problem,
                         String.join(" ", command.command()),
                         output.isBlank() ? " none" : "\n" + output.indent(4).stripTrailing()));
+    }
+
+    /** The message becomes evidence, and any environment value may be a password. */
+    private Map<String, String> listSecrets(EngineCommand command) {
+        Map<String, String> variables = createVariables(command);
+        Map<String, String> secrets = new HashMap<>();
+        command.environment().forEach((key, value) -> secrets.put(key, Placeholders.expandText(value, variables)));
+        secrets.put(EnvironmentVariables.GATEWAY_TOKEN, variables.getOrDefault(EnvironmentVariables.GATEWAY_TOKEN, ""));
+        return secrets;
     }
 
     @Override
@@ -114,13 +125,7 @@ public final class EngineLauncher implements AutoCloseable {
         String name = command.processName();
         Path dataDirectory = runDirectory.createDataDirectory(name);
         Path logDirectory = runDirectory.createLogDirectory(name);
-        Map<String, String> variables = new HashMap<>(command.variables());
-        variables.put(EnvironmentVariables.DATA_DIRECTORY, dataDirectory.toString());
-        variables.put(EnvironmentVariables.LOG_DIRECTORY, logDirectory.toString());
-        variables.put(
-                EnvironmentVariables.JAVA,
-                Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        variables.put(EnvironmentVariables.HOST_COUNT, Integer.toString(hostCount));
+        Map<String, String> variables = createVariables(command);
         Map<String, String> environment = sandbox.createBaseEnvironment(command.image());
         command.environment().forEach((key, value) -> environment.put(key, Placeholders.expandText(value, variables)));
         environment.putAll(variables);
@@ -133,5 +138,20 @@ public final class EngineLauncher implements AutoCloseable {
         ProcessSpec spec = new ProcessSpec(
                 arguments, environment, buildDirectory, runDirectory.getOutputFile(name), MAX_OUTPUT_BYTES);
         return sandbox.confineProcess(spec, command.image(), List.of(dataDirectory, logDirectory));
+    }
+
+    private Map<String, String> createVariables(EngineCommand command) {
+        Map<String, String> variables = new HashMap<>(command.variables());
+        variables.put(
+                EnvironmentVariables.DATA_DIRECTORY,
+                runDirectory.createDataDirectory(command.processName()).toString());
+        variables.put(
+                EnvironmentVariables.LOG_DIRECTORY,
+                runDirectory.createLogDirectory(command.processName()).toString());
+        variables.put(
+                EnvironmentVariables.JAVA,
+                Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        variables.put(EnvironmentVariables.HOST_COUNT, Integer.toString(hostCount));
+        return variables;
     }
 }

@@ -1,8 +1,13 @@
 package dev.effectcert.supervisor.engine;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Selects the lines of a process's output that are most likely to say why it did not start. */
 final class OutputExcerpt {
@@ -26,5 +31,20 @@ final class OutputExcerpt {
                 .map(error -> error + "\n...\n")
                 .orElse("");
         return earlierError + String.join("\n", tail);
+    }
+
+    /** Replaces each value of {@code variables} with {@code ${NAME}}, except inside a longer word or number. */
+    static String redactValues(String output, Map<String, String> variables) {
+        Map<String, String> namesByValue = new TreeMap<>(
+                Comparator.comparingInt(String::length).reversed().thenComparing(Comparator.naturalOrder()));
+        variables.forEach((name, value) -> namesByValue.put(value.strip(), name));
+        namesByValue.remove("");
+        if (namesByValue.isEmpty()) {
+            return output;
+        }
+        String alternatives = namesByValue.keySet().stream().map(Pattern::quote).collect(Collectors.joining("|"));
+        return Pattern.compile("(?<!\\p{Alnum})(?:" + alternatives + ")(?!\\p{Alnum})")
+                .matcher(output)
+                .replaceAll(match -> Matcher.quoteReplacement("${" + namesByValue.get(match.group()) + "}"));
     }
 }

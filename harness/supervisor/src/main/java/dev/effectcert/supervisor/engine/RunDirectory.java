@@ -13,23 +13,14 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The data directories and the logs of one run's hosts and services. Thread-safe. */
 public final class RunDirectory implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(RunDirectory.class);
-    private static final int MAX_LOG_FILES = 10_000;
-    private static final long MAX_DOWNLOAD_BYTES_PER_FILE = 1 << 30;
     private static final int CHUNK_BYTES = 1 << 20;
 
     private final Path root;
@@ -73,28 +64,9 @@ public final class RunDirectory implements AutoCloseable {
         return programs;
     }
 
-    /**
-     * Maps each log's relative path to the number of bytes to download: {@code NAME.log} for a process's output, and
-     * {@code NAME/...} for the files in its log directory. Symbolic links and special files are left out.
-     */
-    public Map<String, Long> listLogs() {
-        Map<String, Long> sizes = new TreeMap<>();
-        for (Path directory : List.of(output, logs)) {
-            try (Stream<Path> files =
-                    Files.find(directory, Integer.MAX_VALUE, (_, attributes) -> attributes.isRegularFile())) {
-                files.filter(file -> Files.isReadable(file)
-                                && file.equals(
-                                        resolveLog(directory.relativize(file).toString())))
-                        .limit(MAX_LOG_FILES)
-                        .forEach(file -> sizes.put(
-                                directory.relativize(file).toString(),
-                                Math.min(file.toFile().length(), MAX_DOWNLOAD_BYTES_PER_FILE)));
-            } catch (IOException | UncheckedIOException | InvalidPathException e) {
-                // The engine controls names and permissions here, and must not be able to fail the call.
-                LOG.warn("Cannot list all of {}: {}", directory, e.toString());
-            }
-        }
-        return sizes;
+    /** Lists {@code NAME.log} for a process's output, and {@code NAME/...} for the files in its log directory. */
+    public LogListing listLogs() {
+        return new LogScanner(this::resolveLog).scanDirectories(List.of(output, logs));
     }
 
     /**
@@ -147,7 +119,7 @@ public final class RunDirectory implements AutoCloseable {
         Path file = getOutputFile(processName);
         byte[] tail =
                 readLog(file.getFileName().toString(), Math.max(0, file.toFile().length() - CHUNK_BYTES));
-        return OutputExcerpt.selectLines(new String(tail, StandardCharsets.UTF_8));
+        return new String(tail, StandardCharsets.UTF_8);
     }
 
     private Path resolveLog(String path) {

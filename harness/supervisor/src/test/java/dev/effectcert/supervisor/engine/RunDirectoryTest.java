@@ -3,11 +3,14 @@ package dev.effectcert.supervisor.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.supervisor.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,7 +23,7 @@ class RunDirectoryTest {
         Files.writeString(directory.getOutputFile("host-0"), "started");
         Files.createSymbolicLink(directory.createLogDirectory("host-0").resolve("link"), outside.getParent());
 
-        assertThat(directory.listLogs()).isEqualTo(Map.of("host-0.log", 7L));
+        assertThat(directory.listLogs()).isEqualTo(new LogListing(Map.of("host-0.log", 7L), List.of()));
         assertThat(directory.readLog("host-0.log", 5))
                 .asString(StandardCharsets.UTF_8)
                 .isEqualTo("ed");
@@ -30,5 +33,44 @@ class RunDirectoryTest {
         directory.close();
         assertThat(root.resolve("run")).doesNotExist();
         assertThat(outside).hasContent("private");
+    }
+
+    @Test
+    void shouldKeepTheLogsOfEveryProcessAndReportThoseAboveTheLimit(@TempDir Path root) throws IOException {
+        RunDirectory directory = new RunDirectory(root);
+        Map<String, Integer> fileCounts =
+                Map.of("host-0", LogScanner.MAX_FILES, "host-1", 1, "host-2", LogScanner.MAX_FILES);
+        for (var process : fileCounts.entrySet()) {
+            Path logDirectory = directory.createLogDirectory(process.getKey());
+            for (int index = 0; index < process.getValue(); index++) {
+                Files.createFile(logDirectory.resolve(index + ".log"));
+            }
+        }
+
+        LogListing logs = directory.listLogs();
+
+        assertThat(logs.files().keySet().stream()
+                        .collect(Collectors.groupingBy(path -> path.split("/", 2)[0], Collectors.counting())))
+                .isEqualTo(Map.of("host-0", 4999L, "host-1", 1L, "host-2", 5000L));
+        assertThat(logs.omissions()).hasSize(2).first().asString().contains("host-0 has 10000 files", "admits 4999");
+    }
+
+    @Test
+    void shouldQuoteNoEnvironmentValueInAStartFailure(@TempDir Path root) throws IOException {
+        RunDirectory directory = new RunDirectory(root);
+        Files.writeString(
+                directory.getOutputFile("host-0"), "Error: pg://u:s3cret@db:5432 refused s3cret, code 11, token t0k");
+        EngineCommand command = new EngineCommand(
+                "host-0",
+                null,
+                List.of("engine"),
+                Map.of("URL", "pg://u:s3cret@db:${EFFECTCERT_PORT}", "PASSWORD", "s3cret", "DEBUG", "1", "EMPTY", ""),
+                Map.of("EFFECTCERT_PORT", "5432", "EFFECTCERT_GATEWAY_TOKEN", "t0k"));
+
+        try (EngineLauncher launcher = new EngineLauncher(root, directory, Sandbox.UNCONFINED, 1)) {
+            assertThat(launcher.createStartException(command, "exited"))
+                    .hasMessageEndingWith(
+                            "Error: ${URL} refused ${PASSWORD}, code 11, token ${EFFECTCERT_GATEWAY_TOKEN}");
+        }
     }
 }
