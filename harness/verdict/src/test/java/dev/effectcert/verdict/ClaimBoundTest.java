@@ -9,6 +9,7 @@ import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
@@ -121,5 +122,12 @@ class ClaimBoundTest {
                 .sendEffect(B, "second", 2100)
                 .sendEffect(A, "first", namedMs + 10);
         nameWorkflow(showIdsInControls(script), A, namedMs, 0).assertRepeat(expected);
+    }
+
+    @Test
+    void shouldIgnoreTextThatOnlyLooksLikeAWorkflowId() {
+        History history = History.create().addEvents(0, 0, new WorkflowNamed(1_799_456_000, A, 0));
+
+        assertThat(history.judgeReasons()).isEmpty();
     }
 }

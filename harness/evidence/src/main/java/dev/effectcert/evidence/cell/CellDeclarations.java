@@ -32,6 +32,8 @@ final class CellDeclarations {
             case WorkflowDeclared declared -> acceptWorkflow(declared);
             case FaultDeclared(Fault fault) -> fault.id() == faults.size() && faults.add(fault);
             case FaultEvent event -> event.fault() < faults.size();
+            // The index comes from the engine's traffic, so an unknown one shows no damage.
+            case WorkflowEvent.WorkflowNamed _ -> true;
             case WorkflowEvent event -> event.workflow() < workflows.size();
             default -> record.getStep() < stepCount;
         };

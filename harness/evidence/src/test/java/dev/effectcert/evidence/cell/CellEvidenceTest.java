@@ -18,6 +18,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
@@ -88,6 +89,13 @@ class CellEvidenceTest {
                 STARTED, declareWorkflow(0), createAttempt(1), new FaultStarted(0, List.of(HOST)), createAttempt(1));
 
         assertThat(readEvents(readCells().getFirst())).containsExactly(STARTED, declareWorkflow(0), createAttempt(1));
+    }
+
+    @Test
+    void shouldKeepRecordsAfterTextThatOnlyLooksLikeAWorkflowId() {
+        addCellEvents(STARTED, declareWorkflow(0), new WorkflowNamed(1, HOST, 0), createAttempt(1));
+
+        assertThat(readEvents(readCells().getFirst())).endsWith(createAttempt(1));
     }
 
     private void addCellEvents(Event... events) {

@@ -21,7 +21,11 @@ public final class ClaimBounds {
                 .toArray(LongArrayList[]::new);
     }
 
+    /** Ignores text of the engine that only looks like a workflow id. */
     void addRecord(WorkflowNamed naming, long timeNs) {
+        if (naming.workflow() >= boundsByWorkflow.length) {
+            return;
+        }
         LongArrayList bounds = boundsByWorkflow[naming.workflow()];
         synchronized (bounds) {
             bounds.add(encodeSender(naming.sender()));
