@@ -11,7 +11,9 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Race;
+import dev.effectcert.plan.Schedule;
 import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -57,8 +59,12 @@ final class History {
 
     /** The run passes only once {@code scenarios} have landed on cells. */
     History(RunDescription run, List<Scenario> scenarios) {
+        this(run, StagedWorkflows.createPlan(run, scenarios));
+    }
+
+    private History(RunDescription run, Plan plan) {
         this.run = run;
-        plan = StagedWorkflows.createPlan(run, scenarios);
+        this.plan = plan;
         new PassingRun(this).addEvents();
     }
 
@@ -73,6 +79,40 @@ final class History {
 
     static History create(Manifest manifest) {
         return new History(Runs.describeRun(manifest, 213, 834));
+    }
+
+    /** Gives the workflow of {@link #scriptLoadStep()} a wait, which only cells have in a real run. */
+    static History createWithWait(Manifest manifest, WaitKind waitKind) {
+        History base = create(manifest);
+        PlannedWorkflow workflow = base.plan.getWorkflowOfStep(base.scriptLoadStep().step);
+        Schedule schedule = base.plan.getSchedule();
+        List<PlannedWorkflow> workflows = new ArrayList<>(schedule.workflows());
+        workflows.set(
+                workflow.index(),
+                new PlannedWorkflow(
+                        workflow.index(),
+                        workflow.purpose(),
+                        workflow.group(),
+                        workflow.host(),
+                        workflow.firstStep(),
+                        workflow.stepCount(),
+                        false,
+                        false,
+                        waitKind,
+                        null));
+        Schedule waiting = new Schedule(
+                schedule.groups(),
+                schedule.races(),
+                schedule.controlRaces(),
+                schedule.scenarios(),
+                schedule.faults(),
+                workflows,
+                schedule.pairs());
+        RunDescription run = base.run;
+        return new History(
+                run,
+                Plan.fromSchedule(
+                        run.seed(), run.profile(), manifest, waiting, schedule.collectAnchoredSteps(), _ -> "none"));
     }
 
     static int getAgent(Sender sender) {

@@ -18,7 +18,7 @@ public sealed interface WorkflowEvent extends Event {
     /**
      * A link of the host carried its first message that contains the workflow's id. If an engine's claims show that id,
      * none by this host began earlier than {@code requestAgeNs} before this record. Of several records the earliest
-     * bound applies.
+     * bound applies. The engine's traffic can contain any text, so {@code workflow} need not exist.
      *
      * @param requestAgeNs 0 for a request; for a reply, the age of its request; for a push or an unframed reply, the
      *     time since the host's previous message on that connection
@@ -27,6 +27,16 @@ public sealed interface WorkflowEvent extends Event {
 
     /** The agent stopped waiting for the workflow. A later {@link WorkflowCompleted} supersedes this. */
     record WorkflowTimedOut(int workflow, String lastResponse) implements WorkflowEvent {}
+
+    /** The workflow's waiting step is due {@code delayNs} after its dependency. Recorded before the submission. */
+    record TimerDeclared(int workflow, long delayNs) implements WorkflowEvent {}
+
+    /**
+     * The step at index N of this workflow is due N periods after {@code firstTickNs}. Recorded before the submission.
+     *
+     * @param firstTickNs on the clock of this record
+     */
+    record ScheduleDeclared(int workflow, long firstTickNs, long periodNs) implements WorkflowEvent {}
 
     /** Recorded before each request that sends the workflow its signal. */
     record SignalSent(int workflow, int host) implements WorkflowEvent {}

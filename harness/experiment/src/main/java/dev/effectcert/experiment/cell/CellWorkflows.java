@@ -2,8 +2,10 @@ package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
+import dev.effectcert.evidence.event.WorkflowEvent.TimerDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
@@ -108,8 +110,22 @@ final class CellWorkflows {
                 .toList();
         recorder.recordEvent(new WorkflowDeclared(planned, id, gatedSteps));
         CellWorkflow workflow = new CellWorkflow(index, id, firstStep, spec.stepCount());
-        states.add(new State(workflow, new Workflow(id, spec.awaitsDispatch(), steps), spec));
+        State state = new State(workflow, new Workflow(id, spec.awaitsDispatch(), steps), spec);
+        recordDueTimes(state, spec.waitTime());
+        states.add(state);
         return workflow;
+    }
+
+    private void recordDueTimes(State state, Duration waitTime) {
+        int index = state.workflow.index();
+        if (state.schedule != null) {
+            // The clocks are read in this order so that a delay between them makes the ticks seem early, not late.
+            long nowNs = recorder.getTimeNs();
+            Duration age = Duration.between(Instant.ofEpochMilli(state.schedule.startEpochMs()), Instant.now());
+            recorder.recordEvent(new ScheduleDeclared(index, nowNs - age.toNanos(), waitTime.toNanos()));
+        } else if (waitTime.isPositive()) {
+            recorder.recordEvent(new TimerDeclared(index, waitTime.toNanos()));
+        }
     }
 
     boolean submitWorkflow(CellWorkflow workflow, Host host) {

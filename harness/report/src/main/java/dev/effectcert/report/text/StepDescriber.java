@@ -26,8 +26,10 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
+import dev.effectcert.evidence.event.WorkflowEvent.TimerDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -156,6 +158,10 @@ public final class StepDescriber {
                                         : ", with abandoned steps " + completed.abandonedSteps()));
             case SignalSent signal ->
                 new EventText(Kind.NEUTRAL, "signal", "sent the workflow's signal to host " + signal.host());
+            case TimerDeclared timer ->
+                new EventText(Kind.DETAIL, "timer", "the workflow has a timer of " + formatNanos(timer.delayNs()));
+            case ScheduleDeclared schedule ->
+                new EventText(Kind.DETAIL, "schedule", "a tick is due every " + formatNanos(schedule.periodNs()));
             case ScheduleDeleted _ -> new EventText(Kind.DETAIL, "delete", "deleted the schedule");
             case WorkflowTimedOut timeout ->
                 new EventText(

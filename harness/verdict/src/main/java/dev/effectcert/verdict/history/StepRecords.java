@@ -239,7 +239,8 @@ public final class StepRecords {
         Map<RecordId, Disturbance> anomalies = new HashMap<>();
         for (Recorded<AckAnomaly> record : listEvents(AckAnomaly.class)) {
             AckAnomaly anomaly = record.event();
-            Kind kind = anomaly.outcome() == AckOutcome.CONNECTION_CLOSED ? Kind.CLOSED_ATTEMPT : Kind.LATE_ACK;
+            boolean wasPending = anomaly.outcome() == AckOutcome.LATE || anomaly.outcome() == AckOutcome.WITHHELD;
+            Kind kind = wasPending ? Kind.LATE_ACK : Kind.CLOSED_ATTEMPT;
             long startNs = attemptTimes.getOrDefault(anomaly.attempt(), record.timeNs());
             anomalies.put(
                     anomaly.attempt(),

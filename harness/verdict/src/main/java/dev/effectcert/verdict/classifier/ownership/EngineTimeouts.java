@@ -55,4 +55,9 @@ public record EngineTimeouts(
     long getRecordDelayNs() {
         return stallNs / Disturbance.RECORD_DELAY_DIVISOR;
     }
+
+    /** Returns by how much a search of {@code certainty} takes a record to have followed its event. */
+    long getRecordDelayNs(Certainty certainty) {
+        return certainty == Certainty.PROVEN ? getRecordDelayNs() : stallNs;
+    }
 }

@@ -33,7 +33,7 @@ record Handover(
 
     /** Returns by how much a record is taken to have followed its event. */
     long getRecordDelayNs() {
-        return needsProof() ? timeouts.getRecordDelayNs() : timeouts.stallNs();
+        return timeouts.getRecordDelayNs(certainty);
     }
 
     /** Returns the period in which the owner was recording the step's completion, or all of an abandoned execution. */

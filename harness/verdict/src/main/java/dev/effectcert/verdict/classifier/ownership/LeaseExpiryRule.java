@@ -27,15 +27,28 @@ final class LeaseExpiryRule implements LossRule {
                 .filter(hold -> handover.owner().workflowLeaseNs() < hold.getStartNs() + takeoverNs)
                 .filter(hold -> hold.getStartNs() + takeoverNs <= handover.claimNs())
                 .filter(hold -> handover.deadlineNs() <= hold.getEndNs() + takeoverNs)
-                .map(hold -> handover.createLoss(AGED_TYPE, handover.claimNs(), hold));
+                // An owner that waits for a signal or a timer has time to renew its lease, or to learn that it has
+                // none.
+                .filter(hold -> handover.owner().dueNs() <= hold.getEndNs())
+                .map(hold -> handover.createLoss(
+                        AGED_TYPE, isCutOffInWait(handover, hold) ? hold.getEndNs() : handover.claimNs(), hold));
         return handover.timeouts().hasLease() ? Stream.concat(expiries, earlierExpiries) : Stream.empty();
+    }
+
+    private static boolean cutsOffHost(Disturbance hold) {
+        return hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION;
+    }
+
+    /** The completion of the previous step claims no step that is not yet due. */
+    private static boolean isCutOffInWait(Handover handover, Disturbance hold) {
+        return cutsOffHost(hold) && hold.getStartNs() < handover.owner().dueNs();
     }
 
     private static Loss createExpiry(Handover handover, Disturbance hold) {
         long takeoverNs = handover.timeouts().takeoverNs();
         // A host that is cut off gets a new step only when the fault ends.
-        boolean blocksClaim = (hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
-                && !handover.continuesWorkflow()
+        boolean blocksClaim = cutsOffHost(hold)
+                && (!handover.continuesWorkflow() || isCutOffInWait(handover, hold))
                 && hold.getStartNs() < handover.owner().startNs();
         long ownClaimNs = Math.max(handover.owner().dependencyNs(), blocksClaim ? hold.getEndNs() : handover.claimNs());
         // An earlier hold or outage can have postponed the last renewal by its own length.

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param start the execution's first record or, if it left none, the record that shows the step abandoned
  * @param gateOpeningNs the execution was still in the step's body at this time
  * @param earliestClaimNs the executor cannot have had the step before this
+ * @param dueNs when the step's signal, timer or tick was due, or minus infinity
  * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
  *     id; otherwise infinity
  * @param dependencyNs when the executor itself first sent a step on which this one depends, or minus infinity
@@ -34,6 +35,7 @@ record Ownership(
         long startNs,
         long gateOpeningNs,
         long earliestClaimNs,
+        long dueNs,
         long workflowLeaseNs,
         long dependencyNs,
 

@@ -1,10 +1,12 @@
 package dev.effectcert.verdict.classifier.ownership;
 
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.history.Clocks;
@@ -18,9 +20,11 @@ import dev.effectcert.verdict.history.TimeRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +38,8 @@ final class OwnershipBuilder {
     private final EngineTimeouts timeouts;
     private final Certainty certainty;
     private final DisturbanceSelector selector;
+    private final StepWait wait;
+    private final List<Recorded<GateEntered>> failedEntries;
 
     OwnershipBuilder(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
         this.history = history;
@@ -43,6 +49,8 @@ final class OwnershipBuilder {
         clocks = history.clocks();
         workflow = history.plan().getWorkflowOfStep(step.getStep());
         selector = new DisturbanceSelector(history, step, timeouts, certainty);
+        wait = new StepWait(history, step, timeouts, certainty);
+        failedEntries = listFailedEntries(step);
     }
 
     /** Lists, for each execution in the order of their first records, the ownerships of its possible executors. */
@@ -161,7 +169,8 @@ final class OwnershipBuilder {
                 .min()
                 .orElse(certainty.selectStartNs(TimeRange.UNBOUNDED));
         TimeRange lifetime = history.incarnations().getLifetime(executor);
-        long claimNs = Math.max(lifetime.minNs(), Math.min(openingNs, startNs));
+        long dueNs = wait.findDueNs(openingNs, agent);
+        long claimNs = Math.max(lifetime.minNs(), Math.min(Math.max(openingNs, dueNs), startNs));
         long dependencyNs = TimeRange.INFINITY_NS;
         long namedNs = history.claimBounds().findBoundNs(workflow, executor);
         long workflowLeaseNs = namedNs;
@@ -188,13 +197,18 @@ final class OwnershipBuilder {
         List<Long> attemptTimesNs = new ArrayList<>();
         attempts.forEach(attempt -> attemptTimesNs.add(selectStartNs(attempt, agent)));
         attemptTimesNs.sort(null);
+        long earliestClaimNs = Math.max(claimNs, findRetryBoundNs(start, claimNs, agent, disturbances));
+        if (namesWorkflows) {
+            earliestClaimNs = Math.max(earliestClaimNs, findClaimBoundNs(namedNs, startNs, disturbances));
+        }
         return new Ownership(
                 executor,
                 agent,
                 start,
                 startNs,
                 findGateOpeningNs(attempts, agent),
-                namesWorkflows ? Math.max(claimNs, findClaimBoundNs(namedNs, startNs, disturbances)) : claimNs,
+                earliestClaimNs,
+                dueNs,
                 workflowLeaseNs,
                 dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,
                 lifetime.maxNs(),
@@ -219,9 +233,11 @@ final class OwnershipBuilder {
                 .orElse(-TimeRange.INFINITY_NS);
     }
 
-    /** A wait for a timer, a signal or the next tick begins without a record, and settles a step as a dependent step does. */
+    /** A wait for a timer, a signal, the next tick or a sibling begins without a record, and counts as a dependent step. */
     private boolean precedesWait() {
-        return workflow.isSchedule() || (workflow.waitKind() != null && step.getStep() == workflow.firstStep());
+        int index = step.getStep() - workflow.firstStep();
+        boolean isBranch = workflow.branched() && 0 < index && index < workflow.stepCount() - 1;
+        return isBranch || workflow.isSchedule() || (workflow.waitKind() != null && index == 0);
     }
 
     /** A message that was held before the step was claimable matters only to a workflow lease that had not yet ended. */
@@ -243,15 +259,48 @@ final class OwnershipBuilder {
             return -TimeRange.INFINITY_NS;
         }
         // An engine may claim by a key of its own and read the workflow next, and a delay can come between the two.
-        List<TimeRange> delays = disturbances.stream()
-                .filter(cause -> cause.kind().delaysStore())
-                .map(cause -> new TimeRange(cause.getStartNs(), cause.getEndNs() + timeouts.stallNs()))
-                .toList();
-        return TimeRange.mergeRanges(delays).stream()
+        return listStoreDelays(disturbances).stream()
                         .filter(delay -> delay.containsTime(namedNs))
                         .mapToLong(TimeRange::minNs)
                         .reduce(namedNs, Math::min)
                 - timeouts.getRecordDelayNs();
+    }
+
+    /** A retry follows the execution that failed, unless its executor may be an earlier owner that was delayed. */
+    private long findRetryBoundNs(Recorded<?> start, long claimNs, int agent, List<Disturbance> causes) {
+        // Only a gate entry shows who ran the body, and when.
+        if (!(start.event() instanceof GateEntered)) {
+            return -TimeRange.INFINITY_NS;
+        }
+        List<TimeRange> delays = listStoreDelays(causes);
+        return failedEntries.stream()
+                .filter(entry -> clocks.isBefore(entry, start))
+                .mapToLong(entry -> selectStartNs(entry, agent))
+                .filter(entryNs -> entryNs < claimNs + timeouts.stepNs())
+                .filter(entryNs -> delays.stream().noneMatch(delay -> delay.containsTime(entryNs)))
+                .map(entryNs -> entryNs - timeouts.getRecordDelayNs(certainty))
+                .reduce(-TimeRange.INFINITY_NS, Math::max);
+    }
+
+    /** Lists the gate entries of the executions whose body failed, or whose attempts were all refused. */
+    private static List<Recorded<GateEntered>> listFailedEntries(StepRecords step) {
+        Set<String> failedIds = new HashSet<>();
+        step.listEvents(BodyFailed.class)
+                .forEach(failure -> failedIds.add(failure.event().executionId()));
+        step.listEvents(AttemptRefused.class)
+                .forEach(refusal -> failedIds.add(refusal.event().executionId()));
+        step.getAttempts().forEach(attempt -> failedIds.remove(attempt.event().executionId()));
+        return step.listEvents(GateEntered.class).stream()
+                .filter(entry -> failedIds.contains(entry.event().executionId()))
+                .toList();
+    }
+
+    /** Lists the disjoint periods in which {@code causes} delayed the store's replies, each with the time to react. */
+    private List<TimeRange> listStoreDelays(List<Disturbance> causes) {
+        return TimeRange.mergeRanges(causes.stream()
+                .filter(cause -> cause.kind().delaysStore())
+                .map(cause -> new TimeRange(cause.getStartNs(), cause.getEndNs() + timeouts.stallNs()))
+                .toList());
     }
 
     private long selectStartNs(Recorded<?> record, int agent) {

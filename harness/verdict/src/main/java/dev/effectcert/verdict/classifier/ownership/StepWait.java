@@ -1,0 +1,84 @@
+package dev.effectcert.verdict.classifier.ownership;
+
+import dev.effectcert.evidence.event.WorkflowEvent;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
+import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
+import dev.effectcert.evidence.event.WorkflowEvent.TimerDeclared;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.history.TimeRange;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The signal, timer or tick that one step waits for. No executor can have claimed the step before it was due. */
+final class StepWait {
+    private static final int WAITING_STEP_INDEX = 1;
+
+    private final RunHistory history;
+    private final StepRecords step;
+    private final PlannedWorkflow workflow;
+    private final Certainty certainty;
+
+    /** By how much an engine's clock is taken to run ahead of the agent's. */
+    private final long marginNs;
+
+    StepWait(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
+        this.history = history;
+        this.step = step;
+        this.certainty = certainty;
+        workflow = history.plan().getWorkflowOfStep(step.getStep());
+        marginNs = timeouts.getRecordDelayNs(certainty);
+    }
+
+    /**
+     * Returns when the step was due on the clock of {@code agent}, or minus infinity if it has no wait on record.
+     *
+     * @param openingNs when the step's dependency was sent, on the same clock
+     */
+    long findDueNs(long openingNs, int agent) {
+        if (workflow.waitKind() == null) {
+            return -TimeRange.INFINITY_NS;
+        }
+        long firstStartNs = step.getExecutions().stream()
+                .mapToLong(execution ->
+                        history.clocks().convertTime(execution.start(), agent).maxNs())
+                .reduce(TimeRange.INFINITY_NS, Math::min);
+        // An engine that ran the step earlier, as one whose clock has jumped does, is not bound by that time.
+        return streamDueTimesNs(openingNs, agent)
+                .filter(dueNs -> dueNs <= firstStartNs)
+                .reduce(-TimeRange.INFINITY_NS, Math::max);
+    }
+
+    private LongStream streamDueTimesNs(long openingNs, int agent) {
+        int index = step.getStep() - workflow.firstStep();
+        if (workflow.isSchedule()) {
+            return streamFirstEvent(ScheduleDeclared.class).mapToLong(schedule -> {
+                long dueNs = schedule.event().firstTickNs()
+                        + index * schedule.event().periodNs();
+                return convertTime(dueNs, schedule, agent) - marginNs;
+            });
+        }
+        if (index != WAITING_STEP_INDEX) {
+            return LongStream.empty();
+        }
+        return LongStream.concat(
+                streamFirstEvent(SignalSent.class).mapToLong(signal -> convertTime(signal.timeNs(), signal, agent)),
+                // An outbox can send the dependency after its timer began, but no timer begins before it is declared.
+                streamFirstEvent(TimerDeclared.class)
+                        .flatMapToLong(timer -> LongStream.of(openingNs, convertTime(timer.timeNs(), timer, agent))
+                                .map(startNs -> startNs + timer.event().delayNs() - marginNs)));
+    }
+
+    private <E extends WorkflowEvent> Stream<Recorded<E>> streamFirstEvent(Class<E> type) {
+        return history.log().listEvents(type).stream()
+                .filter(record -> record.event().workflow() == workflow.index())
+                .limit(1);
+    }
+
+    private long convertTime(long timeNs, Recorded<?> source, int agent) {
+        return certainty.selectStartNs(
+                history.clocks().convertRange(new TimeRange(timeNs, timeNs), source.getAgent(), agent));
+    }
+}

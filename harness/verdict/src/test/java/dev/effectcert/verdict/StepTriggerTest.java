@@ -1,0 +1,172 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
+import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
+import dev.effectcert.evidence.event.WorkflowEvent.TimerDeclared;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.WaitKind;
+import dev.effectcert.protocol.manifest.Guarantee;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A loss excuses nothing about a step that was not yet due. The takeover timeout is 2 s. */
+class StepTriggerTest {
+    private static final long DUE_MS = 6000;
+
+    /** Scripts a step that is due at {@link #DUE_MS}, in a workflow that host A has owned since time 0. */
+    private static StepScript scriptWait(WaitKind kind, Guarantee guarantee, Duration stepTimeout) {
+        History history = History.createWithWait(
+                Runs.createManifestWithStepTimeout(guarantee, Runs.TAKEOVER_TIMEOUT, stepTimeout), kind);
+        StepScript script = history.scriptLoadStep().sendNeighbor(-1, A, 0);
+        int workflow = history.plan.getWorkflowOfStep(script.step).index();
+        long dueNs = TimeUnit.MILLISECONDS.toNanos(DUE_MS);
+        return switch (kind) {
+            case SIGNAL -> script.addEvent(DUE_MS, new SignalSent(workflow, 2));
+            case TICK -> script.addEvent(-10, new ScheduleDeclared(workflow, History.readClockNs(0, 0), dueNs));
+            case SHORT_TIMER, LONG_TIMER -> script.addEvent(-10, new TimerDeclared(workflow, dueNs));
+        };
+    }
+
+    private static StepScript scriptWait(WaitKind kind) {
+        return scriptWait(kind, Guarantee.EFFECTIVELY_ONCE, null);
+    }
+
+    private static StepScript runTwice(StepScript script, long firstMs, Sender second, long secondMs) {
+        return script.holdAtGate(A, "first", firstMs, firstMs)
+                .sendEffect(A, "first", firstMs + 5)
+                .holdAtGate(second, "second", secondMs, secondMs)
+                .sendEffect(second, "second", secondMs + 5);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldNotExcuseARepeatByAResetDuringTheWait(WaitKind kind) {
+        runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13)
+                .addEvent(DUE_MS - 1200, new ConnectionsReset(A, 1, 0))
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldNotExcuseARepeatByAHoldThatEndedBeforeTheStepWasDue(WaitKind kind) {
+        runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13)
+                .partitionHost(A, Partition.Target.SERVICES, 100, DUE_MS - 2000)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+        runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13)
+                .partitionHost(A, Partition.Target.SERVICES, 100, DUE_MS - 440)
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldFailAnOwnerThatWasDisplacedInTheWaitAndStillRunsTheStep(WaitKind kind) {
+        runTwice(scriptWait(kind), DUE_MS + 1000, B, DUE_MS + 10)
+                .injectFault(Fault.Kind.PAUSE, A, 1000, DUE_MS + 990)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldExplainAnOwnerWhoseLeaseEndedInTheWaitUnnoticed(WaitKind kind) {
+        runTwice(scriptWait(kind), DUE_MS + 1000, B, DUE_MS + 1010)
+                .injectFault(Fault.Kind.PAUSE, A, 1000, DUE_MS + 990)
+                .assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldExplainALossOnceTheStepIsDue(WaitKind kind) {
+        runTwice(scriptWait(kind), DUE_MS + 3000, B, DUE_MS + 2000)
+                .injectFault(Fault.Kind.PAUSE, A, DUE_MS + 5, DUE_MS + 2990)
+                .assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldNotBoundAnEngineThatRanTheStepBeforeItWasDue(WaitKind kind) {
+        runTwice(scriptWait(kind), 3010, B, 2100)
+                .injectFault(Fault.Kind.PAUSE, A, 50, 3000)
+                .assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldNotCountTheWaitTowardTheStepTimeout(WaitKind kind) {
+        runTwice(scriptWait(kind, Guarantee.EFFECTIVELY_ONCE, Duration.ofSeconds(3)), DUE_MS + 10, B, DUE_MS + 13)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, false", "6005, true"})
+    void shouldExcuseAnAbandonmentOnlyByALossAfterTheSignal(long crashMs, boolean isExcused) {
+        StepScript script = scriptWait(WaitKind.SIGNAL, Guarantee.AT_MOST_ONCE, null)
+                .addEvent(crashMs, new HostExited(A, 137, false))
+                .addEvent(crashMs + 100, new HostReady(History.RESTARTED_A))
+                .abandonStep(9000);
+
+        assertThat(script.listFindings(Requirement.NO_LOST_EFFECT))
+                .extracting(Finding::reason)
+                .isEqualTo(isExcused ? List.of() : List.of(Reason.LOST_EFFECT));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void shouldNotExcuseARepeatedRetryByALossBeforeTheFailedExecution(boolean isRefused) {
+        StepScript script = RepeatScripts.scriptScenario();
+        Event failure = isRefused
+                ? new AttemptRefused(script.step, B, "step" + script.step, "failed", "failed", Refusal.UNAVAILABLE)
+                : new BodyFailed(script.step, B, "failed");
+        script.addEvent(2000, new GateEntered(script.step, B, "failed"))
+                .addEvent(2005, failure)
+                .addEvent(100, new ConnectionsReset(A, 1, 0));
+
+        runTwice(script, 2100, B, 2103).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainAnOwnerThatWasDisplacedBeforeTheFailedExecution() {
+        StepScript script = RepeatScripts.scriptScenario().injectFault(Fault.Kind.PAUSE, A, 5, 3000);
+        script.addEvent(2100, new GateEntered(script.step, B, "failed"))
+                .addEvent(2105, new BodyFailed(script.step, B, "failed"));
+
+        runTwice(script, 3010, B, 2200).assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, EXPLAINED_REPEAT", "3000, UNJUSTIFIED_REPEAT"})
+    void shouldSettleABranchThatWaitsForItsSibling(long crashMs, Reason expected) {
+        History history = History.create(Guarantee.EFFECTIVELY_ONCE);
+        PlannedWorkflow diamond = history.plan.getWorkflows().stream()
+                .filter(workflow -> workflow.branched() && workflow.group() == 0)
+                .findFirst()
+                .orElseThrow();
+
+        new StepScript(history, diamond.firstStep() + 1)
+                .sendEffect(A, "first", 10)
+                .injectFault(Fault.Kind.CRASH, A, crashMs, 9000)
+                .sendEffect(B, "second", 5100)
+                .sendNeighbor(2, B, 5200)
+                .assertRepeat(expected);
+    }
+}
