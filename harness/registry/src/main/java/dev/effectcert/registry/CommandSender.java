@@ -3,12 +3,15 @@ package dev.effectcert.registry;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
-import dev.effectcert.transport.NoResponseException;
+import io.vertx.core.AsyncResult;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +21,14 @@ final class CommandSender implements AutoCloseable {
     /** Each command needs its own connections, and a burst of TLS handshakes can outlast the timeout of them all. */
     static final int MAX_CONCURRENT_COMMANDS = 4;
 
-    private static final Duration INITIAL_ATTEMPT_TIMEOUT = Duration.ofMillis(750);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(10);
+    /** After this time a member may be paused, so the others are tried too. */
+    private static final Duration RESPONSE_WAIT = Duration.ofMillis(750);
+
+    /** Outlasts the leader's wait for a commit, because a second attempt would append the command again. */
+    private static final Duration INITIAL_ATTEMPT_TIMEOUT = RaftSettings.REQUEST_TIMEOUT.plusSeconds(1);
+
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_COMMANDS, true);
     private final JsonClient client;
@@ -38,7 +47,7 @@ final class CommandSender implements AutoCloseable {
             Call call = new Call(command);
             // A renewal that queued behind other commands could cost the coordinator its lease.
             return command instanceof Command.RenewEpoch ? call.awaitReply() : call.awaitPermitAndReply();
-        } catch (InterruptedException | CancellationException e) {
+        } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new RegistryUnavailableException("outcome unknown: the registry call was interrupted");
         }
@@ -49,11 +58,14 @@ final class CommandSender implements AutoCloseable {
         client.close();
     }
 
+    private record Attempt(int memberIndex, long startOffsetNs, AsyncResult<Reply> result) {}
+
     /** The retry state of one command, owned by the calling thread. */
     private final class Call {
         private final Command command;
         private final long startNs = System.nanoTime();
-        private final long[] nextAttemptOffsetsNs = new long[members.size()];
+        private final Set<Integer> pendingIndexes = new HashSet<>();
+        private final BlockingQueue<Attempt> endedAttempts = new LinkedBlockingQueue<>();
         private final Map<Address, String> failures = new HashMap<>();
         private long attemptTimeoutNs = INITIAL_ATTEMPT_TIMEOUT.toNanos();
         private boolean hasUnknownAttempt;
@@ -74,39 +86,54 @@ final class CommandSender implements AutoCloseable {
             }
         }
 
+        /** Has at most one attempt in progress for each member, and takes the first reply. */
         Reply awaitReply() throws InterruptedException {
-            for (int index = leaderIndex; getElapsedNs() < timeout.toNanos(); index = (index + 1) % members.size()) {
-                Reply reply = getElapsedNs() < nextAttemptOffsetsNs[index] ? null : callMember(index);
+            for (int index = leaderIndex; getRemainingNs() > 0; index = (index + 1) % members.size()) {
+                Reply reply = null;
+                if (pendingIndexes.add(index)) {
+                    startAttempt(index);
+                    reply = awaitAttempt(RESPONSE_WAIT.toNanos());
+                }
+                if (reply == null) {
+                    // Fast retries would take the processors that starved members need for their election.
+                    reply = awaitAttempt(
+                            Math.clamp(getElapsedNs() / 32, MIN_RETRY_DELAY.toNanos(), MAX_RETRY_DELAY.toNanos()));
+                }
                 if (reply != null) {
-                    leaderIndex = index;
                     return checkReply(reply);
                 }
-                Thread.sleep(RETRY_DELAY);
             }
+            pendingIndexes.forEach(index -> failures.put(members.get(index), "no response"));
             throw new RegistryUnavailableException(
                     "outcome unknown: no registry leader responded within " + timeout.toMillis() + " ms: " + failures);
         }
 
-        private @Nullable Reply callMember(int index) {
-            Address member = members.get(index);
-            long attemptOffsetNs = getElapsedNs();
-            try {
-                return client.callEndpoint(
-                        member,
-                        Command.ENDPOINT,
-                        command,
-                        Duration.ofNanos(Math.min(attemptTimeoutNs, timeout.toNanos() - attemptOffsetNs)));
-            } catch (HttpStatusException e) {
-                hasUnknownAttempt |= e.getStatus() >= 500;
-                failures.put(member, String.valueOf(e.getMessage()));
-            } catch (NoResponseException e) {
-                hasUnknownAttempt = true;
-                failures.put(member, String.valueOf(e.getMessage()));
-                if (getElapsedNs() - attemptOffsetNs >= attemptTimeoutNs) {
-                    // A paused member is skipped while the others elect; a slow one gets more time on the next attempt.
-                    nextAttemptOffsetsNs[index] = getElapsedNs() + attemptTimeoutNs;
-                    attemptTimeoutNs *= 2;
-                }
+        private void startAttempt(int index) {
+            long startOffsetNs = getElapsedNs();
+            client.callEndpointAsync(
+                            members.get(index),
+                            Command.ENDPOINT,
+                            command,
+                            Duration.ofNanos(Math.min(attemptTimeoutNs, getRemainingNs())))
+                    .onComplete(result -> endedAttempts.add(new Attempt(index, startOffsetNs, result)));
+        }
+
+        /** Returns null if no attempt ends within {@code waitNs}, or the first that does has failed. */
+        private @Nullable Reply awaitAttempt(long waitNs) throws InterruptedException {
+            Attempt attempt = endedAttempts.poll(Math.min(waitNs, getRemainingNs()), TimeUnit.NANOSECONDS);
+            if (attempt == null) {
+                return null;
+            }
+            pendingIndexes.remove(attempt.memberIndex());
+            if (attempt.result().succeeded()) {
+                leaderIndex = attempt.memberIndex();
+                return attempt.result().result();
+            }
+            Throwable failure = attempt.result().cause();
+            hasUnknownAttempt |= !(failure instanceof HttpStatusException refusal) || refusal.getStatus() >= 500;
+            failures.put(members.get(attempt.memberIndex()), String.valueOf(failure.getMessage()));
+            if (getElapsedNs() - attempt.startOffsetNs() >= attemptTimeoutNs) {
+                attemptTimeoutNs *= 2;
             }
             return null;
         }
@@ -116,11 +143,15 @@ final class CommandSender implements AutoCloseable {
             if (refusal == null) {
                 return reply;
             }
-            if (hasUnknownAttempt && !refusal.conclusive()) {
+            if ((hasUnknownAttempt || !pendingIndexes.isEmpty()) && !refusal.conclusive()) {
                 throw new RegistryUnavailableException(
                         "outcome unknown: an attempt had no response, and its retry was refused: " + refusal.message());
             }
             throw new RegistryRefusedException(refusal.reason(), refusal.message());
+        }
+
+        private long getRemainingNs() {
+            return timeout.toNanos() - getElapsedNs();
         }
 
         private long getElapsedNs() {

@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 
 /** A member's locked data directory. The format version is a directory name, so corruption cannot alter it. */
 final class MemberStorage implements AutoCloseable {
@@ -67,8 +70,32 @@ final class MemberStorage implements AutoCloseable {
     }
 
     /** Renames the Raft directory, which keeps it for inspection, and returns its new path. */
-    Path quarantineRaftDirectory() throws IOException {
-        return Files.move(getRaftDirectory(), directory.resolve("corrupt-" + System.currentTimeMillis()));
+    Path quarantineRaftDirectory(String cause) throws IOException {
+        return Files.move(getRaftDirectory(), directory.resolve(cause + "-" + System.currentTimeMillis()));
+    }
+
+    /** Makes a durable copy of the idle Raft directory, unless one named {@code name} exists, and returns its path. */
+    Path copyRaftDirectory(String name) throws IOException {
+        Path copy = directory.resolve(name);
+        if (Files.notExists(copy)) {
+            Path pendingCopy = directory.resolve("copy.scratch");
+            FileUtils.deleteFully(pendingCopy);
+            try (Stream<Path> paths = Files.walk(getRaftDirectory())) {
+                // Closing any descriptor of Ratis's lock file would release the lock.
+                List<Path> sources =
+                        paths.filter(path -> !path.endsWith("in_use.lock")).toList();
+                List<Path> targets = new ArrayList<>();
+                for (Path source : sources) {
+                    targets.add(Files.copy(
+                            source, pendingCopy.resolve(getRaftDirectory().relativize(source))));
+                }
+                for (Path target : targets) {
+                    FileSync.syncPath(target);
+                }
+            }
+            FileSync.replaceFile(pendingCopy, copy);
+        }
+        return copy;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -12,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -45,7 +47,8 @@ final class RaftNode implements AutoCloseable {
     private final ElectionTimeouts timeouts;
     private final Semaphore logPermit = new Semaphore(1);
     private final ClientId clientId = ClientId.randomId();
-    private final AtomicLong lastCallId = new AtomicLong();
+    private final AtomicLong callCount = new AtomicLong();
+    private volatile boolean isReloadRequested;
 
     private RaftNode(RaftServer server, RegistryState state, RecoveryGuard guard, TermBackup termBackup)
             throws IOException {
@@ -125,15 +128,24 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
+    /** Has no effect before this member has joined, because it is still comparing its log. */
+    void requestReload() {
+        if (guard.hasJoined()) {
+            isReloadRequested = true;
+        }
+    }
+
+    boolean isReloadRequested() {
+        return isReloadRequested;
+    }
+
     boolean hasLeader() {
         return division.getInfo().getLeaderId() != null;
     }
 
     /** False after a storage error, from which only a restart recovers. */
     boolean isAlive() throws IOException {
-        return division.getInfo().isAlive()
-                && !((RegistryStateMachine) division.getStateMachine()).hasLogFailed()
-                && !termBackup.isTermLost();
+        return division.getInfo().isAlive() && !getStateMachine().hasLogFailed() && !termBackup.isTermLost();
     }
 
     /** Commits and applies {@code command}. Reads take this path too, so a deposed leader cannot answer one. */
@@ -143,7 +155,8 @@ final class RaftNode implements AutoCloseable {
         }
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
-                .setCallId(lastCallId.incrementAndGet())
+                .setCallId(LogHistory.createCallId(
+                        division.getRaftLog().getLastCommittedIndex(), callCount.incrementAndGet()))
                 .setServerId(server.getId())
                 .setGroupId(GROUP.getGroupId())
                 .setType(RaftClientRequest.writeRequestType())
@@ -166,15 +179,10 @@ final class RaftNode implements AutoCloseable {
      */
     RaftPosition awaitDurablePosition() throws IOException {
         checkAlive();
-        RaftLog log = division.getRaftLog();
-        TermIndex lastEntry;
-        // Ratis holds this monitor while a received snapshot replaces the log.
-        synchronized (division) {
-            lastEntry = Objects.requireNonNullElseGet(log.getLastEntryTermIndex(), this::getSnapshotEnd);
-        }
+        TermIndex lastEntry = getLastEntry();
         long term = Math.max(division.getInfo().getCurrentTerm(), lastEntry.getTerm());
         long startNs = System.nanoTime();
-        while (Math.max(log.getFlushIndex(), getSnapshotEnd().getIndex()) < lastEntry.getIndex()) {
+        while (getDurableIndex() < lastEntry.getIndex()) {
             if (System.nanoTime() - startNs > RaftSettings.REQUEST_TIMEOUT.toNanos()) {
                 throw new IOException("log entry " + lastEntry + " is not flushed");
             }
@@ -183,9 +191,57 @@ final class RaftNode implements AutoCloseable {
         return guard.applyLowerBound(new RaftPosition(term, lastEntry.getTerm(), lastEntry.getIndex()));
     }
 
+    MemberReport createReport() throws IOException {
+        // The position of a member that has joined includes its lower bound.
+        boolean hasJoined = guard.hasJoined();
+        return new MemberReport(awaitDurablePosition(), readHistory(), hasJoined);
+    }
+
+    TermIndex getLastEntry() {
+        // Ratis holds this monitor while a received snapshot replaces the log.
+        synchronized (division) {
+            return Objects.requireNonNullElseGet(division.getRaftLog().getLastEntryTermIndex(), this::getSnapshotEnd);
+        }
+    }
+
+    long getDurableIndex() {
+        return Math.max(division.getRaftLog().getFlushIndex(), getSnapshotEnd().getIndex());
+    }
+
     @Override
     public void close() {
         IOUtils.cleanup(RaftServer.LOG, server, state::close);
+    }
+
+    /** Holds the permit, because a truncation during the scan would mix two logs. */
+    private LogHistory readHistory() throws IOException {
+        try {
+            if (!logPermit.tryAcquire(RaftSettings.REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+                throw new IOException("a log update is in progress");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the scan of the log was interrupted");
+        }
+        try {
+            RaftLog log = division.getRaftLog();
+            LogHistory history = getStateMachine().getAppliedHistory();
+            long lastIndex = getLastEntry().getIndex();
+            for (long index = history.lastIndex() + 1; index <= lastIndex; index++) {
+                LogEntryProto entry = log.get(index);
+                if (entry == null) {
+                    throw new IOException("a snapshot has replaced log entry " + index + " during the scan");
+                }
+                history = history.withEntry(entry);
+            }
+            return history.withCommitIndex(log.getLastCommittedIndex());
+        } finally {
+            logPermit.release();
+        }
+    }
+
+    private RegistryStateMachine getStateMachine() {
+        return (RegistryStateMachine) division.getStateMachine();
     }
 
     private void recordReply(long startNs) {

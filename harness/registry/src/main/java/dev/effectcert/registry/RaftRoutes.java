@@ -36,9 +36,22 @@ final class RaftRoutes {
         return new Endpoint<>(PATH_PREFIX + memberIndex + "/position", Empty.class, RaftPosition.class);
     }
 
+    static Endpoint<Empty, MemberReport> getReportEndpoint(int memberIndex) {
+        return new Endpoint<>(PATH_PREFIX + memberIndex + "/report", Empty.class, MemberReport.class);
+    }
+
+    static Endpoint<Empty, Empty> getReloadEndpoint(int memberIndex) {
+        return new Endpoint<>(PATH_PREFIX + memberIndex + "/reload", Empty.class, Empty.class);
+    }
+
     void addRoutes(JsonServer server, int memberIndex) {
         addRoute(server, Command.ENDPOINT, command -> node.get().submitCommand(command));
         addRoute(server, getPositionEndpoint(memberIndex), _ -> node.get().awaitDurablePosition());
+        addRoute(server, getReportEndpoint(memberIndex), _ -> node.get().createReport());
+        addRoute(server, getReloadEndpoint(memberIndex), _ -> {
+            node.get().requestReload();
+            return Empty.INSTANCE;
+        });
         addRoute(server, getRaftEndpoint(memberIndex, REQUEST_VOTE), body -> {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
             return node.get().requestVote(request).toByteArray();

@@ -25,6 +25,9 @@ final class RaftSettings {
     /** An election does not wait this long, but a late vote shows that its timeout is too short. */
     static final Duration VOTE_TIMEOUT = Duration.ofSeconds(20);
 
+    /** A report waits for the member's disk twice, and then scans its log. */
+    static final Duration REPORT_TIMEOUT = Duration.ofSeconds(20);
+
     private static final int MIB = 1 << 20;
 
     private RaftSettings() {}

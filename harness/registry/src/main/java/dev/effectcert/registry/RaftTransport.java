@@ -53,7 +53,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     private volatile LongConsumer replyListener = _ -> {};
     private final Map<RaftPeerId, Replication> replications = new ConcurrentHashMap<>();
 
-    private record Replication(LeaderState leader, FollowerInfo follower) {}
+    private record Replication(LeaderState leader, FollowerInfo follower, RaftLog log, LeaderLag lag) {}
 
     /** Ratis instantiates this class by name. */
     static final class TransportType implements RpcType {
@@ -107,9 +107,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         Replication replication = Objects.requireNonNull(
                 replications.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId())));
+        checkLag(replication);
+        long startNs = System.nanoTime();
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                callPeer(request.getServerRequest(), RaftRoutes.APPEND_ENTRIES, request, System.nanoTime()));
+                callPeer(request.getServerRequest(), RaftRoutes.APPEND_ENTRIES, request, startNs));
         FollowerInfo follower = replication.follower();
+        if (request.getEntriesCount() > 0) {
+            replication.lag().recordAppend(getRecipientIndex(request.getServerRequest()), System.nanoTime() - startNs);
+        }
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             // The appender would take the server's monitor, which a resigning leader holds while it awaits the
             // appender.
@@ -138,7 +143,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        replications.put(follower.getId(), new Replication(leader, follower));
+        LeaderLag lag = replications.values().stream()
+                .filter(replication -> replication.leader().equals(leader))
+                .map(Replication::lag)
+                .findAny()
+                .orElseGet(LeaderLag::new);
+        replications.put(follower.getId(), new Replication(leader, follower, server.getRaftLog(), lag));
         return ServerFactory.super.newLogAppender(server, leader, follower);
     }
 
@@ -171,9 +181,26 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     @Override
     public void close() {}
 
+    /** A leader that sends nothing loses its term, even if its disk hangs and would block a transfer of leadership. */
+    private void checkLag(Replication replication) throws IOException {
+        long matchIndex = replications.values().stream()
+                .mapToLong(other -> other.leader().equals(replication.leader())
+                        ? other.follower().getMatchIndex()
+                        : RaftLog.INVALID_LOG_INDEX)
+                .min()
+                .orElseThrow();
+        if (replication.lag().checkExceeded(replication.log().getFlushIndex(), matchIndex, System.nanoTime())) {
+            throw new IOException("member " + memberIndex + " resigns, because its disk is slower than its followers'");
+        }
+    }
+
+    private static int getRecipientIndex(RaftRpcRequestProto header) {
+        return Integer.parseInt(header.getReplyId().toStringUtf8());
+    }
+
     private byte[] callPeer(RaftRpcRequestProto header, String operation, MessageLite request, long startNs)
             throws IOException {
-        int peerIndex = Integer.parseInt(header.getReplyId().toStringUtf8());
+        int peerIndex = getRecipientIndex(header);
         try {
             return VertxRuntime.awaitResult(client.callEndpointAsync(
                             members.get(peerIndex),

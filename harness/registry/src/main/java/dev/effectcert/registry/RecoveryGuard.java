@@ -25,6 +25,27 @@ final class RecoveryGuard {
         lowerBoundKnown.countDown();
     }
 
+    boolean hasJoined() {
+        return lowerBound != null;
+    }
+
+    /** True if a log that ends at {@code lastEntry} lacks nothing that the peers held. */
+    boolean isCaughtUp(TermIndex lastEntry) {
+        RaftPosition bound = lowerBound;
+        return bound != null && bound.isLogCoveredBy(lastEntry);
+    }
+
+    /**
+     * Lowers the required log to {@code newestEntry}, the end of the newest of all three logs. Any later entry was lost
+     * with its disk, and no candidate could ever have it.
+     */
+    void limitRequiredLog(TermIndex newestEntry) {
+        RaftPosition bound = lowerBound;
+        if (bound != null && !bound.isLogCoveredBy(newestEntry)) {
+            lowerBound = new RaftPosition(bound.term(), newestEntry.getTerm(), newestEntry.getIndex());
+        }
+    }
+
     /** Raises the position reported to a starting peer, so that it cannot forget what this member learned from it. */
     RaftPosition applyLowerBound(RaftPosition stored) {
         RaftPosition bound = lowerBound;

@@ -12,17 +12,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One of the registry's three members. Its {@code registry-member} thread owns the storage and the Ratis server: it
- * starts the server, obtains both peers' positions for the {@link RecoveryGuard}, and replaces corrupt storage.
+ * starts the server, compares its log with both peers' for the {@link RecoveryGuard}, and replaces storage that is corrupt
+ * or superseded.
  */
 public final class RegistryMember implements AutoCloseable {
     /** The size of the Raft group. */
@@ -33,6 +38,7 @@ public final class RegistryMember implements AutoCloseable {
     private static final Duration PEER_WARNING_INTERVAL = Duration.ofSeconds(30);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
     private static final int FIRST_LEADER_WARNING_SECONDS = 5;
+    private static final int SLOW_DISK_SECONDS = 3;
 
     private final Thread thread =
             Thread.ofPlatform().name("registry-member").daemon().unstarted(this::superviseNode);
@@ -42,6 +48,7 @@ public final class RegistryMember implements AutoCloseable {
     private final int memberIndex;
     private volatile @Nullable RaftNode node;
     private volatile boolean isClosed;
+    private volatile MemberState state = MemberState.STALE;
     private boolean isStorageReplaced;
 
     private RegistryMember(MemberStorage storage, JsonClient client, List<Address> members, int memberIndex) {
@@ -82,6 +89,11 @@ public final class RegistryMember implements AutoCloseable {
         }
     }
 
+    /** Does not wait for the disk. */
+    public MemberState getState() {
+        return state;
+    }
+
     @Override
     public void close() {
         // An interrupt would close Ratis's file channels in the middle of a write.
@@ -109,33 +121,57 @@ public final class RegistryMember implements AutoCloseable {
     private void superviseNode() {
         String lastFailure = "";
         while (!isClosed) {
-            try (RaftNode started = startNode()) {
-                node = started;
-                isStorageReplaced = false;
-                lastFailure = "";
-                awaitPeerPositions(started.getGuard());
-                monitorNode(started);
+            try {
+                boolean isSuperseded;
+                try (RaftNode started = startNode()) {
+                    node = started;
+                    isStorageReplaced = false;
+                    isSuperseded = !joinPeers(started);
+                    lastFailure = "";
+                    if (!isSuperseded) {
+                        monitorNode(started);
+                    }
+                } finally {
+                    node = null;
+                    state = MemberState.STALE;
+                }
+                if (isSuperseded && !isClosed) {
+                    LOG.warn(
+                            "registry member {} takes the log of a peer that has all of its writes, and has moved its own to {}",
+                            memberIndex,
+                            storage.quarantineRaftDirectory("superseded"));
+                }
             } catch (IOException | RuntimeException e) {
                 if (!e.toString().equals(lastFailure)) {
                     lastFailure = e.toString();
                     LOG.error("registry member {} failed and will restart", memberIndex, e);
                 }
             }
-            node = null;
             waitUnlessClosed(SUPERVISION_INTERVAL);
         }
     }
 
-    /** Returns when this member is closed or its storage has failed. */
+    /** Returns when this member is closed, its storage has failed, or a peer has found that it must compare again. */
     private void monitorNode(RaftNode started) throws IOException {
         long leaderlessSeconds = 0;
-        while (!isClosed && started.isAlive()) {
+        int slowSeconds = 0;
+        while (!isClosed && started.isAlive() && !started.isReloadRequested()) {
+            TermIndex lastEntry = started.getLastEntry();
+            boolean isCaughtUp = started.getGuard().isCaughtUp(lastEntry);
+            if (slowSeconds >= SLOW_DISK_SECONDS) {
+                state = MemberState.DISK_SLOW;
+            } else {
+                state = isCaughtUp ? MemberState.CURRENT : MemberState.REPAIRING;
+            }
             if (started.hasLeader()) {
                 if (leaderlessSeconds >= FIRST_LEADER_WARNING_SECONDS) {
                     LOG.info("registry member {} has a leader again", memberIndex);
                 }
                 leaderlessSeconds = 0;
             } else {
+                if (!isCaughtUp && leaderlessSeconds > 0) {
+                    limitRequiredLog(started);
+                }
                 leaderlessSeconds += SUPERVISION_INTERVAL.toSeconds();
                 if (leaderlessSeconds % PEER_WARNING_INTERVAL.toSeconds() == FIRST_LEADER_WARNING_SECONDS) {
                     LOG.warn(
@@ -146,6 +182,24 @@ public final class RegistryMember implements AutoCloseable {
                 }
             }
             waitUnlessClosed(SUPERVISION_INTERVAL);
+            slowSeconds = Math.clamp(
+                    slowSeconds + (started.getDurableIndex() < lastEntry.getIndex() ? 1 : -1),
+                    0,
+                    2 * SLOW_DISK_SECONDS);
+        }
+    }
+
+    private void limitRequiredLog(RaftNode started) {
+        try {
+            LogComparison comparison = compareLogs(started);
+            started.getGuard()
+                    .limitRequiredLog(comparison
+                            .reports()
+                            .get(comparison.findNewestMember())
+                            .history()
+                            .getLastEntry());
+        } catch (IOException | HttpStatusException | NoResponseException _) {
+            // The log that was not reported may be the required one.
         }
     }
 
@@ -169,18 +223,93 @@ public final class RegistryMember implements AutoCloseable {
                                 + "; it will be replaced once both peers have loaded theirs",
                         e);
             }
-            LOG.error("moved corrupt registry storage to {}", storage.quarantineRaftDirectory(), e);
+            LOG.error("moved corrupt registry storage to {}", storage.quarantineRaftDirectory("corrupt"), e);
             isStorageReplaced = true;
             return RaftNode.start(storage, client, members, memberIndex);
         }
     }
 
-    private void awaitPeerPositions(RecoveryGuard guard) {
-        RaftPosition first = awaitPosition((memberIndex + 1) % MEMBER_COUNT);
-        RaftPosition second = awaitPosition((memberIndex + 2) % MEMBER_COUNT);
-        if (first != null && second != null) {
-            guard.setPeerPositions(first, second);
+    /** Opens the guard once the logs allow it. Returns false if this member is closed, or its log is superseded. */
+    private boolean joinPeers(RaftNode started) throws IOException {
+        for (Optional<LogComparison> next = awaitComparison(started);
+                next.isPresent();
+                next = awaitComparison(started)) {
+            LogComparison comparison = next.get();
+            if (comparison.isSuperseded(memberIndex)) {
+                return false;
+            }
+            List<Integer> peers = comparison.listBoundingPeers(memberIndex);
+            if (!peers.isEmpty()) {
+                if (comparison.losesWrite(memberIndex)) {
+                    TermIndex lastEntry = started.getLastEntry();
+                    LOG.warn(
+                            "registry member {} will truncate a write that is not known to be committed, and keeps a copy of its log in {}",
+                            memberIndex,
+                            storage.copyRaftDirectory("truncated-" + lastEntry.getTerm() + "-" + lastEntry.getIndex()));
+                }
+                started.getGuard()
+                        .setPeerPositions(
+                                comparison.reports().get(peers.getFirst()).position(),
+                                comparison.reports().get(peers.getLast()).position());
+                return true;
+            }
+            MemberState previousState = state;
+            state = comparison.isResolving() ? MemberState.STALE : MemberState.DIVERGED;
+            if (state == MemberState.DIVERGED && previousState != state) {
+                LOG.error(
+                        "registry member {} does not join {}, because two of their logs each hold writes that the other lacks; see \"Restoring from backup\" in docs/lab.md",
+                        memberIndex,
+                        members);
+            }
+            IntStream.range(0, MEMBER_COUNT).filter(comparison::requiresReload).forEach(this::requestReload);
+            waitUnlessClosed(SUPERVISION_INTERVAL);
         }
+        return false;
+    }
+
+    /** Is empty if the member was closed before both peers responded. */
+    private Optional<LogComparison> awaitComparison(RaftNode started) throws IOException {
+        long lastWarningNs = System.nanoTime();
+        while (!isClosed) {
+            try {
+                // A report costs a scan of the log, which must not be repeated while the other peer is down.
+                requestPosition((memberIndex + 1) % MEMBER_COUNT);
+                requestPosition((memberIndex + 2) % MEMBER_COUNT);
+                return Optional.of(compareLogs(started));
+            } catch (HttpStatusException | NoResponseException e) {
+                if (System.nanoTime() - lastWarningNs > PEER_WARNING_INTERVAL.toNanos()) {
+                    lastWarningNs = System.nanoTime();
+                    LOG.warn(
+                            "registry member {} cannot vote until both peers respond: {}", memberIndex, e.getMessage());
+                }
+                waitUnlessClosed(PEER_POLL_INTERVAL);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private LogComparison compareLogs(RaftNode started) throws IOException {
+        List<MemberReport> reports = new ArrayList<>();
+        for (int index = 0; index < MEMBER_COUNT; index++) {
+            reports.add(
+                    index == memberIndex
+                            ? started.createReport()
+                            : client.callEndpoint(
+                                    members.get(index),
+                                    RaftRoutes.getReportEndpoint(index),
+                                    Empty.INSTANCE,
+                                    RaftSettings.REPORT_TIMEOUT));
+        }
+        return new LogComparison(reports);
+    }
+
+    /** A request that fails is repeated after the next comparison. */
+    private void requestReload(int peerIndex) {
+        var _ = client.callEndpointAsync(
+                members.get(peerIndex),
+                RaftRoutes.getReloadEndpoint(peerIndex),
+                Empty.INSTANCE,
+                RaftSettings.REQUEST_TIMEOUT);
     }
 
     private RaftPosition requestPosition(int peerIndex) {
@@ -189,27 +318,6 @@ public final class RegistryMember implements AutoCloseable {
                 RaftRoutes.getPositionEndpoint(peerIndex),
                 Empty.INSTANCE,
                 RaftSettings.REQUEST_TIMEOUT);
-    }
-
-    /** Returns null if the member was closed before the peer responded. */
-    private @Nullable RaftPosition awaitPosition(int peerIndex) {
-        long lastWarningNs = System.nanoTime();
-        while (!isClosed) {
-            try {
-                return requestPosition(peerIndex);
-            } catch (HttpStatusException | NoResponseException e) {
-                if (System.nanoTime() - lastWarningNs > PEER_WARNING_INTERVAL.toNanos()) {
-                    lastWarningNs = System.nanoTime();
-                    LOG.warn(
-                            "registry member {} cannot vote until {} responds: {}",
-                            memberIndex,
-                            members.get(peerIndex),
-                            e.getMessage());
-                }
-                waitUnlessClosed(PEER_POLL_INTERVAL);
-            }
-        }
-        return null;
     }
 
     private void waitUnlessClosed(Duration duration) {

@@ -33,14 +33,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects {@link RegistryState} to Ratis: applies committed entries, and writes and loads snapshots. */
 final class RegistryStateMachine extends BaseStateMachine {
+    /** The version of the {@link LogHistory} that follows the state in a snapshot. Up to 0.3.0, none follows. */
+    private static final int HISTORY_VERSION = 1;
+
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final RegistryState state;
     private volatile @Nullable Path incomingSnapshotDirectory;
     private volatile @Nullable LogDirectory logDirectory;
     private volatile boolean hasLogFailed;
+    private volatile LogHistory appliedHistory = LogHistory.EMPTY;
 
     RegistryStateMachine(RegistryState state) {
         this.state = state;
+    }
+
+    static Command decodeCommand(LogEntryProto entry) {
+        return Json.decode(entry.getStateMachineLogEntry().getLogData().toByteArray(), Command.class);
+    }
+
+    LogHistory getAppliedHistory() {
+        return appliedHistory;
     }
 
     @Override
@@ -74,10 +86,16 @@ final class RegistryStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        Reply reply = state.applyCommand(
-                Json.decode(entry.getStateMachineLogEntry().getLogData().toByteArray(), Command.class));
+        Reply reply = state.applyCommand(decodeCommand(entry));
+        appliedHistory = appliedHistory.withEntry(entry).withCommitIndex(entry.getIndex());
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(Json.encode(reply))));
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        appliedHistory = appliedHistory.withEntry(term, index, "", false).withCommitIndex(index);
+        super.notifyTermIndexUpdated(term, index);
     }
 
     @Override
@@ -90,6 +108,8 @@ final class RegistryStateMachine extends BaseStateMachine {
         try (DataOutputStream output =
                 new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(temporaryFile)))) {
             state.writeSnapshot(output);
+            output.write(HISTORY_VERSION);
+            output.write(Json.encode(appliedHistory));
         }
         // The checksum comes first, so that a crash never leaves a snapshot without one.
         MD5Hash checksum = MD5FileUtil.computeMd5ForFile(temporaryFile.toFile());
@@ -138,6 +158,9 @@ final class RegistryStateMachine extends BaseStateMachine {
         }
         try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             state.readSnapshot(input);
+            appliedHistory = input.read() == HISTORY_VERSION
+                    ? Json.decode(input.readAllBytes(), LogHistory.class)
+                    : LogHistory.createUnknown(snapshot.getTermIndex());
         }
         setLastAppliedTermIndex(snapshot.getTermIndex());
     }

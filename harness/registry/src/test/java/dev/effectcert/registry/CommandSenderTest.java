@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ class CommandSenderTest {
     private final AtomicReference<Command> commandBeforeRetry = new AtomicReference<>();
     // The client repeats a command whose reply is late, so a set counts each one once.
     private final Set<Command> heldListings = ConcurrentHashMap.newKeySet();
+    private final AtomicLong listingRequestCount = new AtomicLong();
     private final AtomicLong renewalRequestCount = new AtomicLong();
     private final CompletableFuture<Void> listingRelease = new CompletableFuture<>();
     private RegistryState state;
@@ -44,6 +46,7 @@ class CommandSenderTest {
         JsonServer server = new JsonServer(vertx, credentials, Address.ofLoopback(0));
         server.addRoute(Command.ENDPOINT, command -> {
             if (command instanceof Command.ListEntries) {
+                listingRequestCount.incrementAndGet();
                 heldListings.add(command);
                 listingRelease.join();
             } else if (command instanceof Command.RenewEpoch) {
@@ -108,6 +111,17 @@ class CommandSenderTest {
         assertThat(client.renewEpoch(1).renewalCount()).isBetween(1L, renewalRequestCount.get());
         listingRelease.complete(null);
         assertThat(listings).map(CompletableFuture::join).containsOnly(0L);
+    }
+
+    @Test
+    void shouldNotRepeatCommandWhileTheLeaderMayStillCommitIt() {
+        CompletableFuture<Long> listing = CompletableFuture.supplyAsync(
+                () -> client.listDocuments("prefix").count(), Thread::startVirtualThread);
+        await().atMost(ProcessCluster.TIMEOUT).until(() -> listingRequestCount.get() > 0);
+        listingRelease.completeOnTimeout(null, 2, TimeUnit.SECONDS);
+
+        assertThat(listing.join()).isZero();
+        assertThat(listingRequestCount).hasValue(1);
     }
 
     private synchronized Reply applyCommand(Command command) {

@@ -129,6 +129,22 @@ final class ProcessCluster implements AutoCloseable {
         runCommand("prlimit", "--pid=" + processes[index].pid(), "--fsize=" + (isFailing ? "0:" : "unlimited:"));
     }
 
+    /** Returns once the member's log writes hang. They continue when the returned file is deleted. */
+    Path blockLogWrites(int index) throws IOException {
+        Path file = Files.createFile(directory.resolve(MemberMain.BLOCK_FILE_PREFIX + index));
+        await().atMost(TIMEOUT).until(() -> Files.exists(file.resolveSibling(file.getFileName() + ".active")));
+        return file;
+    }
+
+    void awaitState(MemberState expected, int... indexes) {
+        for (int index : indexes) {
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(callMember(index, MemberMain.GET_STATE, Empty.INSTANCE))
+                            .isEqualTo(expected));
+        }
+    }
+
     <Q, R> R callMember(int index, Endpoint<Q, R> endpoint, Q request) {
         return directClient.callEndpoint(members.get(index), endpoint, request, Duration.ofSeconds(2));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.effectcert.transport.Empty;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.NoResponseException;
 import java.io.IOException;
@@ -83,6 +84,56 @@ class RegistryFaultTest {
         cluster.awaitLogged("verdict/", 1, 2);
         cluster.killMembers(0);
         assertFirstVerdictIsStored();
+    }
+
+    @Test
+    void shouldReplaceLeaderWhoseDiskHangsAndReportItsState() throws IOException {
+        cluster.awaitState(MemberState.CURRENT, 0, 1, 2);
+        int leader = cluster.awaitLeader();
+        Path blockFile = cluster.blockLogWrites(leader);
+
+        assertThat(client.publishVerdict(epoch, RUN_ID, FIRST_VERDICT)).isEqualTo(FIRST_VERDICT);
+        cluster.awaitState(MemberState.DISK_SLOW, leader);
+        Files.delete(blockFile);
+        cluster.awaitLogged("verdict/", leader);
+        cluster.awaitState(MemberState.CURRENT, leader);
+    }
+
+    @Test
+    void shouldBeCurrentOnlyOnceTheRegistrySurvivesTheLossOfAnotherMember() throws IOException {
+        cluster.killMembers(0);
+        client.publishVerdict(epoch, RUN_ID, FIRST_VERDICT);
+        cluster.sendSignal("STOP", 1);
+        cluster.startMembers(0);
+        cluster.awaitStorageLoaded(0);
+        assertThat(cluster.callMember(0, MemberMain.GET_STATE, Empty.INSTANCE)).isEqualTo(MemberState.STALE);
+
+        cluster.sendSignal("CONT", 1);
+        cluster.awaitState(MemberState.CURRENT, 0);
+        cluster.killMembers(1);
+        assertFirstVerdictIsStored();
+    }
+
+    @Test
+    void shouldElectLeaderAfterTheOnlyDiskWithTheRequiredEntryIsErased() throws IOException {
+        cluster.killMembers(1, 2);
+        cluster.backUpDisk(1);
+        cluster.backUpDisk(2);
+        cluster.startMembers(1, 2);
+        client.publishVerdict(epoch, RUN_ID, FIRST_VERDICT);
+        cluster.awaitLogged("verdict/", 0);
+        cluster.killMembers(0, 1, 2);
+        cluster.restoreDisk(1);
+        cluster.restoreDisk(2);
+        Path noVotesFile = Files.createFile(cluster.getDisk(0).resolveSibling(MemberMain.NO_VOTES_FILE));
+        cluster.startMembers(0, 1, 2);
+        cluster.awaitState(MemberState.REPAIRING, 1, 2);
+        cluster.killMembers(0);
+        cluster.eraseDisk(0);
+        cluster.startMembers(0);
+        Files.delete(noVotesFile);
+
+        assertThat(client.getRun(RUN_ID)).isPresent();
     }
 
     @Test
