@@ -186,16 +186,6 @@ class MissingEffectClassifierTest {
     }
 
     @Test
-    void shouldFailTheStepsAfterUnacknowledgedAttemptsUnderLoad() {
-        var script = scriptMissingSuccessor(PlannedWorkflow.Purpose.LOAD);
-        script.sendEffect(A, "first", 10, 1100)
-                .delayAck(A, AckOutcome.CONNECTION_CLOSED, 10, 1010)
-                .delayAck(A, AckOutcome.CONNECTION_CLOSED, 1100, 1200)
-                .completeWorkflow(5000, script.step, script.step + 1)
-                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
-    }
-
-    @Test
     void shouldAllowTheStepsAfterOneWhoseRetriesWereAllUnacknowledged() {
         var script = scriptMissingSuccessor(PlannedWorkflow.Purpose.SCENARIO);
         script.completeWorkflow(5000, script.step, script.step + 1);

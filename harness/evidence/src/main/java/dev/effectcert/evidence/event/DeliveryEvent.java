@@ -53,6 +53,8 @@ public sealed interface DeliveryEvent extends Event {
     enum AckOutcome {
         LATE,
         WITHHELD,
-        CONNECTION_CLOSED
+        CONNECTION_CLOSED,
+        /** A staged fault of the receiver closed the connection as soon as the effect was stored. */
+        DROPPED
     }
 }

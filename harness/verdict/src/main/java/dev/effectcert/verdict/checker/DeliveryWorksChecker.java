@@ -22,9 +22,13 @@ record DeliveryWorksChecker(RunHistory history, EffectCounter effects, MissingEf
                 && step.getAttempts().isEmpty()) {
             findings.accept(missingEffects
                     .classifyStep(step.getStep())
-                    .filter(finding -> finding.reason() == Reason.LOST_EFFECT)
+                    .filter(finding ->
+                            finding.reason() == Reason.LOST_EFFECT || finding.reason() == Reason.HARNESS_STALLED)
                     .orElseGet(() -> Finding.createForStep(
-                            Reason.CONTROL_NOT_DELIVERED,
+                            // No fault is staged on a control, so only the lab can have failed its attempts.
+                            missingEffects.isPartOfReportedFailure(step.getStep())
+                                    ? Reason.HARNESS_STALLED
+                                    : Reason.CONTROL_NOT_DELIVERED,
                             step.getStep(),
                             "of control workflow %s has no effect".formatted(workflow.index()),
                             history.log().findSubmission(workflow).stream()

@@ -1,9 +1,8 @@
 package dev.effectcert.verdict.classifier;
 
 import dev.effectcert.evidence.RecordId;
-import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
-import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
-import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -20,8 +19,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Decides what a missing effect in a completed workflow means. The judging thread owns it. */
@@ -30,11 +31,14 @@ public final class MissingEffectClassifier {
     private final EngineTimeouts timeouts;
     private final Reason provenReason;
     private final BitSet abandonedSteps = new BitSet();
-    /** The abandoned steps that the receiver failed. */
-    private final BitSet failedSteps = new BitSet();
-
     private final BitSet requiredSteps = new BitSet();
     private final Map<Integer, StepRecords> recordsByStep = new HashMap<>();
+
+    /** The abandoned steps that the receiver provably failed. */
+    private final BitSet failedSteps = new BitSet();
+
+    /** The other abandoned steps that it may have failed, each with the reason of the doubt. */
+    private final NavigableMap<Integer, Reason> doubtsByStep = new TreeMap<>();
 
     /**
      * Creates the classifier.
@@ -56,7 +60,7 @@ public final class MissingEffectClassifier {
                 .forEach(step -> requiredSteps.set(Math.max(0, step - 1), Math.min(stepCount, step + 2)));
     }
 
-    /** Returns the abandoned steps and their neighbors, all of which {@link #addStep} must see. */
+    /** Returns the abandoned steps and their neighbors, all of which {@link #addStep} must see in order. */
     public BitSet getRequiredSteps() {
         return requiredSteps;
     }
@@ -64,7 +68,7 @@ public final class MissingEffectClassifier {
     public void addStep(StepRecords step) {
         if (requiredSteps.get(step.getStep())) {
             recordsByStep.put(step.getStep(), step);
-            failedSteps.set(step.getStep(), abandonedSteps.get(step.getStep()) && hasReceiverFailed(step));
+            addFailure(step);
         }
     }
 
@@ -82,44 +86,89 @@ public final class MissingEffectClassifier {
             return Optional.empty();
         }
         List<RecordId> records = List.of(submission.id(), completion.id());
-        if (abandonedSteps.get(step) && isPartOfReportedFailure(workflow, step)) {
+        Optional<Finding> violation = Optional.of(Finding.createForStep(
+                provenReason,
+                step,
+                "has no effect, but workflow " + workflow.index() + " was reported complete",
+                records));
+        if (!abandonedSteps.get(step)) {
+            return violation;
+        }
+        if (isPartOfReportedFailure(step)) {
             return Optional.empty();
         }
-        if (!abandonedSteps.get(step) || history.run().manifest().guarantee() != Guarantee.AT_MOST_ONCE) {
-            return Optional.of(Finding.createForStep(
-                    provenReason,
-                    step,
-                    "has no effect, but workflow " + workflow.index() + " was reported complete",
-                    records));
+        if (history.run().manifest().guarantee() == Guarantee.AT_MOST_ONCE) {
+            Recorded<?> opening = findOpening(workflow, step, submission);
+            Recorded<?> end = findFirstAttempt(workflow, abandonedSteps.nextClearBit(step))
+                    .filter(next -> !history.clocks().isBefore(next, opening))
+                    .orElse(completion);
+            violation = classifyAbandonment(getRecords(step), opening, end, records);
         }
-        Recorded<?> opening = findFirstAttempt(workflow, abandonedSteps.previousClearBit(step))
-                .orElse(submission);
-        Recorded<?> end = findFirstAttempt(workflow, abandonedSteps.nextClearBit(step))
-                .filter(next -> !history.clocks().isBefore(next, opening))
-                .orElse(completion);
-        return classifyAbandonment(getRecords(step), opening, end, records);
+        return violation.map(finding -> findPossibleFailure(workflow, step, records)
+                .filter(_ -> finding.reason() != Reason.HARNESS_STALLED)
+                .orElse(finding));
+    }
+
+    /** Returns whether {@code step} was reported abandoned, and the receiver's failure of it or of another step allows that. */
+    public boolean isPartOfReportedFailure(int step) {
+        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step);
+        return abandonedSteps.get(step)
+                && failedSteps.get(workflow.firstStep(), workflow.firstStep() + workflow.stepCount()).stream()
+                        .anyMatch(index -> isEndedBy(workflow, step, workflow.firstStep() + index));
+    }
+
+    private Optional<Finding> findPossibleFailure(PlannedWorkflow workflow, int step, List<RecordId> records) {
+        return doubtsByStep
+                .subMap(workflow.firstStep(), workflow.firstStep() + workflow.stepCount())
+                .entrySet()
+                .stream()
+                .filter(doubt -> isEndedBy(workflow, step, doubt.getKey()))
+                .min(Map.Entry.comparingByValue())
+                .map(doubt -> Finding.createForStep(
+                        doubt.getValue(),
+                        step,
+                        "was abandoned without an effect, and two attempts of step " + doubt.getKey()
+                                + " may have had no ack in time",
+                        records));
     }
 
     /** Under any guarantee, a step that the receiver failed may end its workflow, with its siblings and later steps. */
-    private boolean isPartOfReportedFailure(PlannedWorkflow workflow, int step) {
-        return failedSteps.get(workflow.firstStep(), workflow.firstStep() + workflow.stepCount()).stream()
-                .map(index -> workflow.firstStep() + index)
-                .anyMatch(failed ->
-                        failed <= step || workflow.getDependencies(failed).equals(workflow.getDependencies(step)));
+    private static boolean isEndedBy(PlannedWorkflow workflow, int step, int failedStep) {
+        return failedStep <= step || workflow.getDependencies(failedStep).equals(workflow.getDependencies(step));
     }
 
-    /** A crash leaves one attempt without an ack, so only a second one shows that the engine retried and gave up. */
-    private boolean hasReceiverFailed(StepRecords step) {
-        // Only a staged fault withholds acks. Under load, a timeout and a crash could look the same.
-        boolean isStaged =
-                history.plan().getWorkflowOfStep(step.getStep()).purpose() == PlannedWorkflow.Purpose.SCENARIO;
-        long unacknowledgedCount = step.listEvents(AckAnomaly.class).stream()
-                .filter(anomaly -> anomaly.event().outcome() != AckOutcome.LATE)
-                .count();
-        return !step.listEvents(AttemptRefused.class).isEmpty()
-                || (isStaged
-                        && step.getAttempts().size() > 1
-                        && unacknowledgedCount >= step.getAttempts().size());
+    private void addFailure(StepRecords records) {
+        int step = records.getStep();
+        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step);
+        Recorded<?> submission = history.log().findSubmission(workflow).orElse(null);
+        Recorded<?> completion = history.log().findCompletion(workflow).orElse(null);
+        if (!abandonedSteps.get(step) || submission == null || completion == null) {
+            return;
+        }
+        DeliveryFailures failures = new DeliveryFailures(history, timeouts, records, completion);
+        if (failures.isProven()) {
+            failedSteps.set(step);
+            return;
+        }
+        List<Sender> senders = Stream.concat(
+                        records.listEvents(GateEntered.class).stream()
+                                .map(entry -> entry.event().sender()),
+                        records.getAttempts().stream()
+                                .map(attempt -> attempt.event().sender()))
+                .distinct()
+                .toList();
+        StepRecords previous = step == workflow.firstStep() ? null : getRecords(step - 1);
+        // The doubt of the first of several abandoned steps covers the others.
+        if (senders.isEmpty() && (previous == null || !abandonedSteps.get(step - 1))) {
+            senders = history.incarnations().listAll();
+        }
+        failures.findDoubt(findOpening(workflow, step, submission), previous, senders)
+                .ifPresent(reason -> doubtsByStep.put(step, reason));
+    }
+
+    /** Returns a record before which the abandoned {@code step} cannot have begun. */
+    private Recorded<?> findOpening(PlannedWorkflow workflow, int step, Recorded<?> submission) {
+        return findFirstAttempt(workflow, abandonedSteps.previousClearBit(step)).orElse(submission);
     }
 
     private Optional<Finding> classifyAbandonment(
