@@ -3,6 +3,7 @@ package dev.effectcert.agent;
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.RunEvent.HeldRequestsExcluded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
@@ -88,6 +89,7 @@ final class PhaseRunner {
             }
             case HOSTS -> {
                 context.recordEvent(new ServiceLatencyMonitored());
+                context.recordEvent(new HeldRequestsExcluded());
                 deployment.startHosts(proxy, context.listOwnHosts());
             }
             case CONTROLS -> runControls();

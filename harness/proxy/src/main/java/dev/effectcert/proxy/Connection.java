@@ -84,6 +84,10 @@ final class Connection {
         isOpen = false;
     }
 
+    ConnectionObserver getObserver() {
+        return observer;
+    }
+
     boolean mayConfirmCommit() {
         return framer.mayConfirmCommit();
     }

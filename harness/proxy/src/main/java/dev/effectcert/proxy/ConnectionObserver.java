@@ -1,5 +1,6 @@
 package dev.effectcert.proxy;
 
+import dev.effectcert.proxy.framing.Request;
 import dev.effectcert.proxy.framing.RequestListener;
 import io.netty.buffer.ByteBuf;
 
@@ -26,6 +27,12 @@ public interface ConnectionObserver extends RequestListener {
 
     /** {@code data} is valid only during the call, and its bytes and indexes must not be changed. */
     default void onData(boolean fromClient, ByteBuf data) {}
+
+    /** An experiment holds {@code request}, or a message ahead of it. The request may have ended already. */
+    default void onRequestHeld(Request request) {}
+
+    /** Called when a request of {@link #onRequestHeld} is forwarded. */
+    default void onRequestReleased(Request request) {}
 
     /** Called at most once, before the pending requests end. It is not called when the proxy closes. */
     default void onClosed(CloseCause cause) {}

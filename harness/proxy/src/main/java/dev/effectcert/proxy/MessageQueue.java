@@ -64,7 +64,9 @@ final class MessageQueue {
                 connection.resetSockets();
                 return;
             }
-            routeEntry(entry);
+            if (!routeEntry(entry)) {
+                segment.requests().forEach(connection.getObserver()::onRequestHeld);
+            }
         }
         writeOutput();
         if (incompleteMessageTimer == null && segmenter.countFlushableBytes() > 0) {
@@ -105,13 +107,18 @@ final class MessageQueue {
         heldEntries.remove(entry);
         List<Entry> entries = List.copyOf(waitingEntries);
         clearWaitingEntries();
-        entries.forEach(this::routeEntry);
+        for (Entry waiting : entries) {
+            if (routeEntry(waiting)) {
+                waiting.segment.requests().forEach(connection.getObserver()::onRequestReleased);
+            }
+        }
         writeOutput();
         pipe.flushUnlessHeld();
         return released;
     }
 
-    private void routeEntry(Entry entry) {
+    /** Returns false if {@code entry} has to wait. */
+    private boolean routeEntry(Entry entry) {
         Segment segment = entry.segment;
         if (heldEntries.contains(entry)
                 || blockedStreamIds.contains(segment.streamId())
@@ -119,9 +126,10 @@ final class MessageQueue {
             waitingEntries.add(entry);
             waitingBytes += segment.data().readableBytes();
             blockedStreamIds.add(segment.streamId());
-        } else {
-            output.add(segment.data());
+            return false;
         }
+        output.add(segment.data());
+        return true;
     }
 
     private void writeOutput() {

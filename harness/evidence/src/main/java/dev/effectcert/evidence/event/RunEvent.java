@@ -28,6 +28,12 @@ public sealed interface RunEvent extends Event {
     /** This agent records every {@link HostEvent.ServiceDelayed} of its hosts, so their absence is evidence. */
     record ServiceLatencyMonitored() implements RunEvent {}
 
+    /**
+     * On this agent a request does not wait while an experiment holds it or a message ahead of it. Before version 0.4.0,
+     * that time was part of a {@link HostEvent.ServiceDelayed}.
+     */
+    record HeldRequestsExcluded() implements RunEvent {}
+
     /** A lane's oldest record has waited {@code durationNs} for a majority of witness nodes, and is still waiting. */
     record WitnessStalled(long durationNs) implements RunEvent {}
 

@@ -43,7 +43,7 @@ public final class DetectingFramer implements Framer {
 
     public DetectingFramer(RequestListener listener, @Nullable MessageSplitter splitter) {
         this.splitter = splitter;
-        pending = new PendingRequests(listener);
+        pending = new PendingRequests(listener, splitter);
         framer = new BurstFramer(pending, null);
     }
 

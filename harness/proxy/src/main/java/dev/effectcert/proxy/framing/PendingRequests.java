@@ -10,9 +10,11 @@ final class PendingRequests {
 
     private final Deque<Request> requests = new ArrayDeque<>();
     private final RequestListener listener;
+    private final @Nullable MessageSplitter splitter;
     private boolean isClosed;
 
-    PendingRequests(RequestListener listener) {
+    PendingRequests(RequestListener listener, @Nullable MessageSplitter splitter) {
+        this.splitter = splitter;
         this.listener = listener;
     }
 
@@ -21,6 +23,9 @@ final class PendingRequests {
         if (!isClosed) {
             requests.add(request);
             listener.onRequestStarted(request);
+            if (splitter != null) {
+                splitter.getSegmenter(/* fromClient= */ true).addRequest(request);
+            }
         }
         return request;
     }

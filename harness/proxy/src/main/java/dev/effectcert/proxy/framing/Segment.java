@@ -3,6 +3,7 @@ package dev.effectcert.proxy.framing;
 import dev.effectcert.proxy.message.Message.Kind;
 import dev.effectcert.proxy.message.Message.Outcome;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param data an unpooled heap buffer, which needs no release
  * @param streamId the HTTP/2 stream, or {@link #CONNECTION_STREAM_ID}
  * @param label null unless the segment completes a message
+ * @param requests those that the server cannot answer before it has this segment
  */
-public record Segment(ByteBuf data, int streamId, @Nullable Label label) {
+public record Segment(ByteBuf data, int streamId, @Nullable Label label, List<Request> requests) {
     /** No later segment may overtake one of this stream. */
     public static final int CONNECTION_STREAM_ID = 0;
 

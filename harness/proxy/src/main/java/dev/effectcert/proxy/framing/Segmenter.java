@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +22,19 @@ public final class Segmenter {
     /** The parts of the current message that have become segments already. */
     private final StringBuilder content = new StringBuilder();
 
+    /** The requests that have started since the last segment. */
+    private final List<Request> startedRequests = new ArrayList<>();
+
     private boolean requiresWholeFrames;
 
     /** Must be called with each read before the framer sees it. */
     void appendData(ByteBuf data) {
         buffered.discardReadBytes().writeBytes(data, data.readerIndex(), data.readableBytes());
+    }
+
+    /** Assigns {@code request} to the next segment, so a framer must start a request before it reports its end. */
+    void addRequest(Request request) {
+        startedRequests.add(request);
     }
 
     public @Nullable Segment pollSegment() {
@@ -65,7 +75,8 @@ public final class Segmenter {
 
     void addSegment(ByteBuf data, int streamId, Segment.@Nullable Label label) {
         if (data.isReadable()) {
-            segments.add(new Segment(data, streamId, label));
+            segments.add(new Segment(data, streamId, label, List.copyOf(startedRequests)));
+            startedRequests.clear();
         }
     }
 

@@ -66,6 +66,18 @@ final class ConnectionMonitor implements ConnectionObserver {
     }
 
     @Override
+    public void onRequestHeld(Request request) {
+        host.delays.cancelWait(request);
+    }
+
+    @Override
+    public void onRequestReleased(Request request) {
+        if (kind != LinkKind.CLAIM && startTimesNs.containsKey(request)) {
+            host.delays.onRequestStarted(request);
+        }
+    }
+
+    @Override
     public void onClosed(CloseCause cause) {
         if (kind == LinkKind.INCOMING_PEER || (cause != CloseCause.SERVER && cause != CloseCause.REFUSED)) {
             return;

@@ -47,16 +47,25 @@ final class ServiceDelayMonitor implements RequestListener {
 
     @Override
     public synchronized void onRequestEnded(Request request) {
+        if (endWait(request)) {
+            profiles.forEach(profile -> profile.notePromptReply(request));
+        }
+    }
+
+    /** Ends the wait of {@code request} without a reply, because the harness keeps it from the service. */
+    synchronized void cancelWait(Request request) {
+        endWait(request);
+    }
+
+    /** Returns whether {@code request} was waiting, for less than the threshold. */
+    private boolean endWait(Request request) {
         long nowNs = recorder.getTimeNs();
         findDelayedRequests(nowNs);
-        if (recentRequests.remove(request) != null) {
-            profiles.forEach(profile -> profile.notePromptReply(request));
-        } else {
-            Period period = periodsByRequest.remove(request);
-            if (period != null) {
-                period.endWait(request, nowNs);
-            }
+        Period period = periodsByRequest.remove(request);
+        if (period != null) {
+            period.endWait(request, nowNs);
         }
+        return recentRequests.remove(request) != null;
     }
 
     synchronized void addProfile(RequestProfile profile) {

@@ -8,10 +8,12 @@ import java.util.List;
 /** The requests that have started and not ended. */
 final class PendingShapes implements RequestListener {
     private final List<Request> pending = new ArrayList<>();
+    private final List<Request> started = new ArrayList<>();
 
     @Override
     public void onRequestStarted(Request request) {
         pending.add(request);
+        started.add(request);
     }
 
     @Override
@@ -20,6 +22,10 @@ final class PendingShapes implements RequestListener {
         if (!pending.remove(request)) {
             throw new AssertionError("a request that is not pending has ended");
         }
+    }
+
+    List<Request> listStarted() {
+        return started;
     }
 
     /** Also checks the prefix by which the judge recognizes an unframed request. */

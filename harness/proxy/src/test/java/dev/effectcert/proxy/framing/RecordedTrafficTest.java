@@ -53,6 +53,16 @@ class RecordedTrafficTest extends FramerFixture {
             }
         }
 
+        // A held segment suspends the waits of its requests.
+        assertThat(segments.stream()
+                        .filter(segment -> segment.label() != null)
+                        .flatMap(segment -> segment.requests().stream()
+                                .filter(request -> request.getExchange() != null)
+                                .map(request -> request.getExchange()
+                                        .equals(segment.label().exchange()))))
+                .doesNotContain(false);
+        assertThat(segments.stream().flatMap(segment -> segment.requests().stream()))
+                .containsExactlyElementsOf(requests.listStarted());
         assertThat(framer.isCloseAnnounced()).isEqualTo(isCloseAnnounced);
         assertThat(describeMessages()).containsExactlyElementsOf(readLines(driver + ".messages"));
     }

@@ -3,7 +3,6 @@ package dev.effectcert.verdict.history;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
-import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
@@ -35,7 +34,7 @@ public final class LinkDisturbances {
 
     LinkDisturbances(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
         stallNs = plan.getStallThreshold().toNanos();
-        addWaits(plan, log);
+        addWaits(plan, log, disturbances);
         addClosedConnections(plan, log, clocks, disturbances);
         for (Recorded<StatusDelayed> delay : log.listEvents(StatusDelayed.class)) {
             addDisturbance(Disturbance.createMeasured(
@@ -85,11 +84,11 @@ public final class LinkDisturbances {
                 .values());
     }
 
-    private void addWaits(Plan plan, RunLog log) {
+    private void addWaits(Plan plan, RunLog log, Disturbances disturbances) {
         RequestShapes shapes = new RequestShapes(plan, log);
         Duration takeoverTimeout = plan.getManifest().timings().takeoverTimeout();
         long takeoverNs = takeoverTimeout == null ? TimeRange.INFINITY_NS : takeoverTimeout.toNanos();
-        List<Recorded<MessageHeld>> holds = log.listEvents(MessageHeld.class);
+        LegacyHeldWaits heldWaits = new LegacyHeldWaits(log, stallNs);
         for (Recorded<ServiceDelayed> record : log.listEvents(ServiceDelayed.class)) {
             ServiceDelayed delay = record.event();
             Sender sender = delay.sender();
@@ -100,22 +99,30 @@ public final class LinkDisturbances {
                                 record.timeNs(),
                                 Disturbance.createMeasured(Kind.LONG_POLL, sender, record, delay.longestWaitNs()));
             }
-            if (shapes.isLongPoll(delay) || holds.stream().anyMatch(hold -> isCausedByHold(record, hold))) {
+            if (shapes.isLongPoll(delay) || heldWaits.isHeld(record)) {
                 continue;
             }
             addDisturbance(Disturbance.createMeasured(Kind.SERVICE_DELAY, sender, record, delay.durationNs()));
-            if (delay.longestWaitNs() >= takeoverNs && delay.hasFramedShape() && shapes.isPrompt(delay.request())) {
-                addDisturbance(Disturbance.createMeasured(Kind.SLOW_STORE, sender, record, delay.longestWaitNs()));
+            if (delay.longestWaitNs() >= takeoverNs
+                    && delay.hasFramedShape()
+                    && shapes.isPrompt(delay.request())
+                    && !heldWaits.mayBeHeld(record)) {
+                addSlowStore(
+                        Disturbance.createMeasured(Kind.SLOW_STORE, sender, record, delay.longestWaitNs()),
+                        disturbances.streamForHost(sender.host(), record.getAgent()),
+                        takeoverNs);
             }
         }
     }
 
-    private boolean isCausedByHold(Recorded<ServiceDelayed> delay, Recorded<MessageHeld> hold) {
-        TimeRange period = new TimeRange(hold.timeNs() - hold.event().durationNs(), hold.timeNs()).addMargin(stallNs);
-        return hold.event().sender().equals(delay.event().sender())
-                && hold.event().shape().equals(delay.event().request())
-                && period.containsTime(delay.timeNs() - delay.event().durationNs())
-                && period.containsTime(delay.timeNs());
+    /** A partition is a loss under its own rules, so the time that a request spent in one does not count again. */
+    private void addSlowStore(Disturbance wait, Stream<Disturbance> faults, long takeoverNs) {
+        wait
+                .period()
+                .subtractRanges(Disturbance.mergePeriods(faults.filter(fault -> fault.kind() == Kind.LINK_PARTITION)))
+                .stream()
+                .filter(period -> period.getLengthNs() >= takeoverNs)
+                .forEach(period -> addDisturbance(wait.withPeriod(period)));
     }
 
     private void addClosedConnections(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {

@@ -13,6 +13,7 @@ import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.HeldRequestsExcluded;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
@@ -99,6 +100,7 @@ public final class StepHistories {
                                         ClockMarker.class,
                                         AgentStalled.class,
                                         ServiceLatencyMonitored.class,
+                                        HeldRequestsExcluded.class,
                                         PhaseStarted.class,
                                         Sealed.class))
                         .withWorkflows(selectedWorkflows),
