@@ -34,13 +34,15 @@ public final class Replica implements ReplicaApi {
     private final StreamStore store;
     private final RandomGenerator random;
     private final SortedMap<Integer, PeerSync> peerSyncs = new TreeMap<>();
+    private final Scrubber scrubber;
     private long unsyncedBytes;
 
-    private Replica(int shard, DiskExecutor disk, RandomGenerator random) {
+    private Replica(int shard, DiskExecutor disk, Scheduler scheduler, RandomGenerator random) {
         this.random = random;
         this.shard = shard;
         this.disk = disk;
         this.store = new StreamStore(disk, key -> peerSyncs.values().forEach(sync -> sync.markStale(key)));
+        scrubber = new Scrubber(store, scheduler);
     }
 
     /**
@@ -66,7 +68,7 @@ public final class Replica implements ReplicaApi {
                         "the data directory holds stream " + state.key() + ", but this node serves shard " + shard);
             }
         }
-        Replica replica = new Replica(shard, new DiskExecutor(files, diskThreads, scheduler), random);
+        Replica replica = new Replica(shard, new DiskExecutor(files, diskThreads, scheduler), scheduler, random);
         replica.store.loadInventory(stored);
         Set<StreamKey> streamsInTransfer = new HashSet<>();
         for (int peerIndex = 0; peerIndex < REPLICA_COUNT; peerIndex++) {
@@ -78,7 +80,7 @@ public final class Replica implements ReplicaApi {
             }
         }
         replica.peerSyncs.values().forEach(sync -> scheduler.execute(sync::startPass));
-        new Scrubber(replica.store, scheduler).scheduleRead();
+        scheduler.execute(replica.scrubber::startScrubbing);
         return replica;
     }
 
@@ -89,7 +91,9 @@ public final class Replica implements ReplicaApi {
         if (disk.isFailing()) {
             return ReplicaState.DISK_FAILING;
         }
-        return peerSyncs.values().stream().anyMatch(PeerSync::isBehind) ? ReplicaState.REPAIRING : ReplicaState.CURRENT;
+        return scrubber.isFirstPass() || peerSyncs.values().stream().anyMatch(PeerSync::isBehind)
+                ? ReplicaState.REPAIRING
+                : ReplicaState.CURRENT;
     }
 
     @Override

@@ -4,7 +4,7 @@ package dev.effectcert.witness.replica;
 public enum ReplicaState {
     /** It has not heard from both peers since it started, and acknowledges nothing. */
     STALE,
-    /** It acknowledges appends, and lacks batches that a peer holds. */
+    /** It acknowledges appends, and lacks batches that a peer holds or has not verified its own since it started. */
     REPAIRING,
     /** It holds everything that its peers held when they last responded. */
     CURRENT,

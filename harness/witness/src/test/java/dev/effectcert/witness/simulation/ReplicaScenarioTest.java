@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Interleavings that random faults rarely produce. */
@@ -114,6 +115,30 @@ class ReplicaScenarioTest {
         cluster.clock.runFor(2 * SECOND_NS);
 
         assertThat(node.disk.createSnapshot().get(name)).isEqualTo(content);
+    }
+
+    @Test
+    void shouldNotBeCurrentBeforeItHasVerifiedACompleteStream() throws IOException {
+        String name = KEY + ".stream";
+        SimulatedNode node = cluster.nodes.get(2);
+        cluster.clock.runFor(SECOND_NS);
+        // Start-up reads only the first MiB of a complete stream.
+        while (node.replica.describeStream(KEY).resultNow().ranges().stream()
+                .noneMatch(range -> range.end() > 3 << 20)) {
+            IntStream.range(0, 1000).forEach(_ -> lane.appendRecord());
+            cluster.clock.runFor(SECOND_NS / 10);
+        }
+        var _ = lane.writer.seal();
+        cluster.clock.runFor(SECOND_NS);
+        byte[] intact = node.disk.readBytes(name, 2 << 20, 1);
+        node.disk.openFile(name).writeBytes(2 << 20, new byte[] {(byte) ~intact[0]});
+
+        node.crashReplica(0, () -> {});
+        do {
+            cluster.clock.runFor(SECOND_NS / 1000);
+        } while (node.replica.getState() != ReplicaState.CURRENT);
+
+        assertThat(node.disk.readBytes(name, 2 << 20, 1)).isEqualTo(intact);
     }
 
     private List<EvidenceRecord> recoverRecords() throws IOException {
