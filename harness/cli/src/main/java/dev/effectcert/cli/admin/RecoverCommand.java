@@ -23,6 +23,12 @@ final class RecoverCommand extends ClientCommand {
 
     @Override
     protected int callLab(LabClient client) throws IOException, InterruptedException {
+        client.getLab().nodes().stream()
+                .filter(node -> node.state().equals("registry-diverged"))
+                .forEach(node -> System.out.println("""
+                        The registry on the disk of %s is not in use, because it and the restored disks each hold writes that the other lacks.
+                        To use it instead, stop the first shard and the coordinators, move registry/ out of the other two witnesses' data directories, and start them all.
+                        To give it up, stop that witness, move its registry/ away, and start it.""".formatted(node.name())));
         List<LostWrite> lostWrites = acceptsLoss ? client.acceptRollback() : client.listLostWrites();
         if (lostWrites.isEmpty()) {
             System.out.println("The registry has every write that the reachable nodes have seen.");
@@ -43,7 +49,7 @@ final class RecoverCommand extends ClientCommand {
         }
         System.out.println("""
                 The registry was rolled back, so the lab starts no run and signs no verdict.
-                If a newer disk of the first shard exists, stop the shard, put that disk back and restart the coordinators.
+                If a newer disk of the first shard exists, stop the shard and the coordinators, put that disk back and start them.
                 Otherwise repeat this command with --accept-loss.""");
         return ExitCodes.FAIL;
     }

@@ -15,7 +15,8 @@ public record LostWrite(
     public enum Kind {
         QUEUED,
         CANCELLED,
-        PUBLISHED;
+        PUBLISHED,
+        PURGED;
 
         public String getCode() {
             return name().toLowerCase(Locale.ROOT);

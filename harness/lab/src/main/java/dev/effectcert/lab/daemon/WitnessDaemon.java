@@ -8,7 +8,7 @@ import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
 import dev.effectcert.lab.receipt.ReceiptDirectory;
 import dev.effectcert.lab.store.ArchiveReplica;
-import dev.effectcert.protocol.Json;
+import dev.effectcert.registry.MemberState;
 import dev.effectcert.registry.RegistryMember;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
@@ -16,13 +16,13 @@ import dev.effectcert.transport.JsonServer;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.witness.WitnessNode;
 import dev.effectcert.witness.WitnessTopology;
-import dev.effectcert.witness.replica.ReplicaState;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,32 +49,33 @@ public final class WitnessDaemon {
         try (JsonServer server = new JsonServer(vertx, credentials, node.address());
                 WitnessNode replica =
                         WitnessNode.start(vertx, credentials, server, topology, index, directory.resolve("evidence"));
-                RegistryMember _ = isMember
+                RegistryMember member = isMember
                         ? RegistryMember.start(
                                 vertx, credentials, server, members, index, directory.resolve("registry"))
                         : null;
                 ArchiveReplica archives = isMember ? new ArchiveReplica(server, directory.resolve("archives")) : null) {
             ReceiptDirectory.addRoutes(server, directory);
+            Supplier<WitnessState> state = () -> WitnessState.combineStates(
+                    replica.getState(), member == null ? MemberState.CURRENT : member.getState());
             NodeEndpoints.addRoutes(
                     server,
                     credentials,
-                    () -> checkHealth(replica, directory),
-                    meters -> registerMetrics(meters, replica, archives));
+                    () -> checkHealth(state.get(), directory),
+                    meters -> registerMetrics(meters, state, archives));
             LOG.info("{} listens on {}", name, server.start());
             Thread.sleep(Long.MAX_VALUE);
         }
     }
 
-    private static NodeHealth checkHealth(WitnessNode replica, Path directory) {
-        ReplicaState state = replica.getState();
-        return NodeHealth.checkDisk(
-                state == ReplicaState.CURRENT || state == ReplicaState.REPAIRING, formatState(state), directory, null);
+    private static NodeHealth checkHealth(WitnessState state, Path directory) {
+        return NodeHealth.checkDisk(state.isHealthy(), state.getCode(), directory, null);
     }
 
-    private static void registerMetrics(MeterRegistry meters, WitnessNode replica, @Nullable ArchiveReplica archives) {
-        for (ReplicaState state : ReplicaState.values()) {
-            Gauge.builder("effectcert.witness.state", () -> replica.getState() == state ? 1 : 0)
-                    .tag("state", formatState(state))
+    private static void registerMetrics(
+            MeterRegistry meters, Supplier<WitnessState> currentState, @Nullable ArchiveReplica archives) {
+        for (WitnessState state : WitnessState.values()) {
+            Gauge.builder("effectcert.witness.state", () -> currentState.get() == state ? 1 : 0)
+                    .tag("state", state.getCode())
                     .register(meters);
         }
         if (archives != null) {
@@ -83,9 +84,5 @@ public final class WitnessDaemon {
                             () -> archives.listDigests().size())
                     .register(meters);
         }
-    }
-
-    private static String formatState(ReplicaState state) {
-        return Json.MAPPER.convertValue(state, String.class);
     }
 }

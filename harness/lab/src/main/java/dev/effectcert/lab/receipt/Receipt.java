@@ -27,6 +27,7 @@ record Receipt(Kind kind, RunRecord run) {
                     case QUEUED -> true;
                     case CANCELLED -> run.cancelRequested();
                     case PUBLISHED -> run.completion() != null;
+                    case PURGED -> run.archives().evidencePurged();
                 })
                 .map(kind -> new Receipt(kind, run));
     }
@@ -93,6 +94,7 @@ record Receipt(Kind kind, RunRecord run) {
                         restoreCompletion(base, rerunId),
                         null,
                         true);
+            case PURGED -> base.withPurgedEvidence();
         };
     }
 

@@ -34,9 +34,18 @@ public final class ReceiptDirectory {
     static final Endpoint<Receipt.Encoded[], Empty> STORE_RECEIPTS =
             new Endpoint<>("/receipts/v1/store", Receipt.Encoded[].class, Empty.class);
 
+    /** Takes a run id. A start is no receipt, since a lab can recover from its loss without the operator. */
+    static final Endpoint<String, Empty> STORE_START =
+            new Endpoint<>("/receipts/v1/store-start", String.class, Empty.class);
+
+    static final Endpoint<String, Boolean> HAS_START =
+            new Endpoint<>("/receipts/v1/has-start", String.class, Boolean.class);
+
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptDirectory.class);
     private static final Pattern NAME =
-            Pattern.compile("[A-Za-z0-9-]+[.](queued|cancelled|published[.][a-z_]+[.][a-z0-9:]*)");
+            Pattern.compile("[A-Za-z0-9-]+[.](queued|cancelled|purged|published[.][a-z_]+[.][a-z0-9:]*)");
+
+    private static final Pattern START_NAME = Pattern.compile("[A-Za-z0-9-]+[.]started");
 
     private final Path directory;
 
@@ -53,6 +62,8 @@ public final class ReceiptDirectory {
                         .flatMap(name -> receipts.readReceipt(name).stream())
                         .toArray(Receipt.Encoded[]::new));
         server.addRoute(STORE_RECEIPTS, batch -> Uncheck.apply(receipts::storeReceipts, batch));
+        server.addRoute(STORE_START, runId -> Uncheck.apply(receipts::storeStart, runId));
+        server.addRoute(HAS_START, runId -> Files.exists(receipts.getStartFile(runId)));
     }
 
     private String[] listNames(String prefix) throws IOException {
@@ -78,8 +89,7 @@ public final class ReceiptDirectory {
     }
 
     private synchronized Empty storeReceipts(Receipt.Encoded[] batch) throws IOException {
-        FileSync.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        createDirectory();
         for (Receipt.Encoded receipt : batch) {
             Path pendingFile = directory.resolve("pending");
             try (OutputStream file = Files.newOutputStream(pendingFile);
@@ -91,8 +101,28 @@ public final class ReceiptDirectory {
         return Empty.INSTANCE;
     }
 
+    private synchronized Empty storeStart(String runId) throws IOException {
+        createDirectory();
+        FileSync.syncPath(Files.write(getStartFile(runId), new byte[0]));
+        FileSync.syncPath(directory);
+        return Empty.INSTANCE;
+    }
+
+    private void createDirectory() throws IOException {
+        FileSync.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    private Path getStartFile(String runId) {
+        return getFile(runId + ".started", START_NAME);
+    }
+
     private Path getFile(String name) {
-        if (!NAME.matcher(name).matches()) {
+        return getFile(name, NAME);
+    }
+
+    private Path getFile(String name, Pattern pattern) {
+        if (!pattern.matcher(name).matches()) {
             throw new HttpStatusException(400, "'" + name + "' is not the name of a receipt");
         }
         return directory.resolve(name);

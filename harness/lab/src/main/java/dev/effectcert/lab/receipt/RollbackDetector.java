@@ -16,11 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -73,19 +73,40 @@ public final class RollbackDetector implements AutoCloseable {
     /**
      * Compares and copies the receipts of one run, on the nodes that {@code nodeFilter} accepts.
      *
+     * @return the nodes that hold them
      * @throws IOException if the registry was rolled back, the epoch has ended, or no node holds the receipts
      */
-    public void confirmRun(String runId, Predicate<Address> nodeFilter) throws IOException {
-        long copyCount = callNodes(nodes.stream().filter(nodeFilter).toList(), node -> copyRun(node, runId));
+    public Set<Address> confirmRun(String runId, Predicate<Address> nodeFilter) throws IOException {
+        Set<Address> holders = callNodes(nodes.stream().filter(nodeFilter).toList(), node -> copyRun(node, runId));
         if (!lostNames.isEmpty()) {
             throw new IOException(PROBLEM);
         }
         if (!session.isOpen()) {
             throw new IOException("the epoch has ended");
         }
-        if (copyCount == 0) {
+        if (holders.isEmpty()) {
             throw new IOException("no node outside the registry stored the receipts of run " + runId);
         }
+        return holders;
+    }
+
+    /** Records that the run's engine is about to start, on the nodes that {@code nodeFilter} accepts. */
+    public void recordStart(String runId, Predicate<Address> nodeFilter) throws IOException {
+        callForStart(
+                runId,
+                nodeFilter,
+                node -> client.callEndpoint(node, ReceiptDirectory.STORE_START, runId, CALL_TIMEOUT));
+    }
+
+    /** True if a node remembers a {@link #recordStart}, which a registry that was rolled back may not. */
+    public boolean hasStarted(String runId, Predicate<Address> nodeFilter) throws IOException {
+        AtomicBoolean hasStarted = new AtomicBoolean();
+        callForStart(runId, nodeFilter, node -> {
+            if (client.callEndpoint(node, ReceiptDirectory.HAS_START, runId, CALL_TIMEOUT)) {
+                hasStarted.set(true);
+            }
+        });
+        return hasStarted.get();
     }
 
     public List<LostWrite> listLostWrites() {
@@ -131,17 +152,24 @@ public final class RollbackDetector implements AutoCloseable {
         client.close();
     }
 
-    /** Returns the number of nodes for which {@code call} succeeded. */
-    private static long callNodes(List<Address> targets, Consumer<Address> call) {
-        List<CompletableFuture<Void>> calls;
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            calls = targets.stream()
-                    .map(node -> CompletableFuture.runAsync(() -> call.accept(node), executor))
-                    .toList();
+    private void callForStart(String runId, Predicate<Address> nodeFilter, Consumer<Address> call) throws IOException {
+        if (callNodes(nodes.stream().filter(nodeFilter).toList(), call).isEmpty()) {
+            throw new IOException("no node outside the registry responded about the start of run " + runId);
         }
-        return calls.stream()
-                .filter(result -> !result.isCompletedExceptionally())
-                .count();
+    }
+
+    /** Returns the nodes for which {@code call} succeeded. */
+    private static Set<Address> callNodes(List<Address> targets, Consumer<Address> call) {
+        Set<Address> succeeded = ConcurrentHashMap.newKeySet();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Address node : targets) {
+                var _ = executor.submit(() -> {
+                    call.accept(node);
+                    succeeded.add(node);
+                });
+            }
+        }
+        return succeeded;
     }
 
     private void copyRun(Address node, String runId) {

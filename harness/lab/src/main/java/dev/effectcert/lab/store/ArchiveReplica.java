@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -38,8 +39,12 @@ public final class ArchiveReplica implements AutoCloseable {
     static final Endpoint<Empty, String[]> LIST_VERIFIED_DIGESTS =
             new Endpoint<>("/archives/v1/list-verified", Empty.class, String[].class);
 
-    static final Endpoint<String, Boolean> DELETE_ARCHIVE =
-            new Endpoint<>("/archives/v1/delete", String.class, Boolean.class);
+    /** Returns an id that changes with each start, and so with each restore of the disk. */
+    static final Endpoint<Empty, String> GET_INSTANCE_ID =
+            new Endpoint<>("/archives/v1/instance", Empty.class, String.class);
+
+    static final Endpoint<Deletion, Boolean> DELETE_ARCHIVE =
+            new Endpoint<>("/archives/v2/delete", Deletion.class, Boolean.class);
 
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveReplica.class);
 
@@ -53,7 +58,11 @@ public final class ArchiveReplica implements AutoCloseable {
     private final Path directory;
     private final Path uploadDirectory;
     private final Set<String> verifiedDigests = ConcurrentHashMap.newKeySet();
+    private final String instanceId = UUID.randomUUID().toString();
     private final PeriodicTask scrubber;
+
+    /** {@code instanceId} was read before the registry confirmed that no run needs the archive. */
+    record Deletion(String digest, String instanceId) {}
 
     public ArchiveReplica(JsonServer server, Path directory) throws IOException {
         this.directory = createPrivateDirectory(directory);
@@ -69,6 +78,7 @@ public final class ArchiveReplica implements AutoCloseable {
         server.addRoute(
                 LIST_VERIFIED_DIGESTS,
                 _ -> listDigests().stream().filter(verifiedDigests::contains).toArray(String[]::new));
+        server.addRoute(GET_INSTANCE_ID, _ -> instanceId);
         server.addRoute(DELETE_ARCHIVE, this::deleteArchive);
         server.getRouter().put(CONTENT_PATH + ":digest").handler(HttpCall.createHandler(this::receiveArchive));
         server.getRouter()
@@ -150,7 +160,12 @@ public final class ArchiveReplica implements AutoCloseable {
         }
     }
 
-    private boolean deleteArchive(String digest) {
+    private boolean deleteArchive(Deletion deletion) {
+        String digest = deletion.digest();
+        if (!deletion.instanceId().equals(instanceId)) {
+            throw new HttpStatusException(
+                    409, "the node has restarted since the deletion of " + digest + " was decided");
+        }
         verifiedDigests.remove(digest);
         getCorruptFile(digest).toFile().delete();
         return getFile(digest).toFile().delete();

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,18 +101,33 @@ public final class ArchiveStore implements AutoCloseable {
     /** Copies each archive to the reachable replicas that lack it, or deletes it. {@code isPurged} is asked just before. */
     public void repairReplicas(Predicate<String> isPurged, Path scratchParent) throws InterruptedException {
         Map<Address, Set<String>> listings = listReplicas(ArchiveReplica.LIST_DIGESTS);
-        Set<String> allDigests = listings.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+        Set<String> allDigests = mergeListings(listings);
         for (Map.Entry<Address, Set<String>> listing : listings.entrySet()) {
+            Address replica = listing.getKey();
             try {
+                // A restore of the disk after this call makes the replica refuse the deletions.
+                String instanceId =
+                        client.callEndpoint(replica, ArchiveReplica.GET_INSTANCE_ID, Empty.INSTANCE, LIST_TIMEOUT);
+                List<String> missingDigests = new ArrayList<>();
+                // Deletions come first, because a full disk refuses every copy until they are done.
                 for (String digest : allDigests) {
                     if (isPurged.test(digest)) {
-                        client.callEndpoint(listing.getKey(), ArchiveReplica.DELETE_ARCHIVE, digest, CALL_TIMEOUT);
+                        client.callEndpoint(
+                                replica,
+                                ArchiveReplica.DELETE_ARCHIVE,
+                                new ArchiveReplica.Deletion(digest, instanceId),
+                                CALL_TIMEOUT);
                     } else if (!listing.getValue().contains(digest)) {
-                        copyArchive(digest, listing.getKey(), scratchParent);
+                        missingDigests.add(digest);
                     }
                 }
+                // In a fixed order, one archive that does not fit would exclude all later ones for ever.
+                Collections.shuffle(missingDigests);
+                for (String digest : missingDigests) {
+                    copyArchive(digest, replica, scratchParent);
+                }
             } catch (HttpStatusException | NoResponseException e) {
-                LOG.warn("Cannot repair the archives of {}: {}", listing.getKey(), e.getMessage());
+                LOG.warn("Cannot repair the archives of {}: {}", replica, e.getMessage());
             }
         }
     }
@@ -126,6 +142,15 @@ public final class ArchiveStore implements AutoCloseable {
                                 .count()
                         < replicas.size())
                 .count();
+    }
+
+    /**
+     * For a caller that does not know which archives the lab needs: considers all that any replica holds. It is at least 1
+     * while a replica is unreachable, since that one may hold the only copy of others.
+     */
+    public long countUnderReplicated() {
+        Map<Address, Set<String>> listings = listReplicas(ArchiveReplica.LIST_DIGESTS);
+        return Math.max(listings.size() < replicas.size() ? 1 : 0, countUnderReplicated(mergeListings(listings)));
     }
 
     @Override
@@ -146,6 +171,10 @@ public final class ArchiveStore implements AutoCloseable {
             }
         }
         return listings;
+    }
+
+    private static Set<String> mergeListings(Map<Address, Set<String>> listings) {
+        return listings.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
     }
 
     private void copyArchive(String digest, Address replica, Path scratchParent) throws InterruptedException {

@@ -156,6 +156,48 @@ class RollbackDetectorTest extends RegistryFixture {
         assertThat(detector.acceptRollback()).extracting(LostWrite::outcome).containsExactly(Outcome.FAIL);
     }
 
+    @Test
+    void shouldRememberAStartThatTheRegistryHasLostWithoutStopping() throws IOException {
+        assertThat(detector.hasStarted("run", _ -> true)).isFalse();
+        detector.recordStart("run", nodes.getLast()::equals);
+        rollBackTo("run");
+        startEpoch(nodes);
+
+        assertThat(detector.hasStarted("run", _ -> true)).isTrue();
+        assertThat(detector.hasStarted("run-attempt2", _ -> true)).isFalse();
+        assertThat(detector.findProblem()).isEmpty();
+        assertThatThrownBy(() -> detector.hasStarted("run", _ -> false)).hasMessageContaining("no node");
+    }
+
+    @Test
+    void shouldListAndRestoreALostPurge() throws IOException {
+        finishRun(Outcome.PASS);
+        runs.updateRun("run", RunRecord::withPurgedEvidence);
+        detector.confirmRun("run", _ -> true);
+        rollBackTo("run");
+        storeCompletion(Outcome.PASS);
+        startEpoch(nodes);
+
+        assertThat(detector.acceptRollback()).containsExactly(new LostWrite("run", "red", LostWrite.Kind.PURGED, null));
+        assertThat(runs.getRun("run").archives().evidencePurged()).isTrue();
+    }
+
+    /** No node then holds any trace of the verdict. */
+    @Test
+    void knownIssueRollbackOfEveryNodeGoesUndetected() throws IOException {
+        finishRun(Outcome.PASS);
+        rollBackTo("run");
+        for (String name : List.of("first", "second")) {
+            Files.delete(directory.resolve(name).resolve("receipts/run.published.pass.sha256:0"));
+        }
+        startEpoch(nodes);
+
+        assertThatThrownBy(() ->
+                        assertThat(detector.findProblem()).as("the rollback").isPresent())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("the rollback");
+    }
+
     private void startEpoch(List<Address> reachableNodes) {
         session = openSession();
         runs = new RunStore(session);

@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -18,6 +20,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +31,9 @@ class ArchiveStoreTest {
     private final Vertx vertx = VertxRuntime.createVertx(2);
     private final List<JsonServer> servers = new ArrayList<>();
     private final List<ArchiveReplica> replicas = new ArrayList<>();
+    private final List<PortReservation> ports = new ArrayList<>();
+    private final Credentials credentials = Credentials.generateRandom();
+    private List<Address> addresses;
     private ArchiveStore store;
     private Path source;
 
@@ -35,13 +42,14 @@ class ArchiveStoreTest {
 
     @BeforeEach
     void startReplicas() throws IOException {
-        Credentials credentials = Credentials.generateRandom();
         for (int index = 0; index < 3; index++) {
-            servers.add(new JsonServer(vertx, credentials, Address.ofLoopback(0)));
+            ports.add(PortReservation.reserve());
+            servers.add(new JsonServer(
+                    vertx, credentials, Address.ofLoopback(ports.getLast().getPort())));
             replicas.add(new ArchiveReplica(servers.getLast(), directory.resolve("replica-" + index)));
         }
-        store = new ArchiveStore(
-                vertx, credentials, servers.stream().map(JsonServer::start).toList());
+        addresses = servers.stream().map(JsonServer::start).toList();
+        store = new ArchiveStore(vertx, credentials, addresses);
         source = Files.writeString(directory.resolve("source"), "content ".repeat(100_000));
     }
 
@@ -49,6 +57,7 @@ class ArchiveStoreTest {
     void stopReplicas() {
         replicas.forEach(ArchiveReplica::close);
         VertxRuntime.awaitResult(vertx.close());
+        ports.forEach(PortReservation::close);
     }
 
     @Test
@@ -127,6 +136,54 @@ class ArchiveStoreTest {
     }
 
     @Test
+    void shouldDeletePurgedArchivesOfAReplicaThatRefusesCopies() throws Exception {
+        Set<String> purgedDigests = new HashSet<>();
+        for (int index = 0; index < 20; index++) {
+            Files.writeString(source, "content " + index);
+            String digest = storeOnAllReplicas();
+            if (index % 2 == 0) {
+                purgedDigests.add(digest);
+            } else {
+                Files.delete(getCopy(0, digest));
+            }
+        }
+        servers.getFirst().getRouter().put().order(-1).handler(call -> call.fail(new HttpStatusException(413, "full")));
+
+        store.repairReplicas(purgedDigests::contains, directory);
+
+        assertThat(replicas.getFirst().listDigests()).isEmpty();
+    }
+
+    @Test
+    void shouldNotDeleteFromReplicasThatRestartedAfterThePurgeWasConfirmed() throws Exception {
+        String digest = storeOnAllReplicas();
+        AtomicBoolean isRestored = new AtomicBoolean();
+
+        store.repairReplicas(
+                _ -> {
+                    boolean isPurged = !isRestored.getAndSet(true);
+                    if (isPurged) {
+                        Uncheck.run(this::restartReplicas);
+                    }
+                    return isPurged;
+                },
+                directory);
+
+        assertThat(replicas).allMatch(replica -> replica.listDigests().contains(digest));
+    }
+
+    @Test
+    void shouldCountUnderReplicatedArchivesWithoutKnowingWhichAreRequired() throws Exception {
+        String digest = storeOnAllReplicas();
+        await().atMost(Duration.ofMinutes(1)).until(() -> store.countUnderReplicated() == 0);
+        Files.delete(getCopy(0, digest));
+        assertThat(store.countUnderReplicated()).isOne();
+
+        servers.forEach(JsonServer::close);
+        assertThat(store.countUnderReplicated()).isOne();
+    }
+
+    @Test
     void shouldRestrictArchivesToTheOwner() throws Exception {
         Path copy = getCopy(0, storeOnAllReplicas());
 
@@ -143,6 +200,16 @@ class ArchiveStoreTest {
                 new JsonServer(vertx, Credentials.generateRandom(), Address.ofLoopback(0)), existing));
 
         assertThat(readPermissions(existing)).isEqualTo("rwx------");
+    }
+
+    private void restartReplicas() throws IOException {
+        for (int index = 0; index < 3; index++) {
+            replicas.get(index).close();
+            servers.get(index).close();
+            servers.set(index, new JsonServer(vertx, credentials, addresses.get(index)));
+            replicas.set(index, new ArchiveReplica(servers.get(index), directory.resolve("replica-" + index)));
+            servers.get(index).start();
+        }
     }
 
     private static String readPermissions(Path path) throws IOException {

@@ -1,0 +1,28 @@
+package dev.effectcert.lab.receipt;
+
+import dev.effectcert.transport.Address;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The sets of nodes whose receipts allow a publication or a signature. Any two such sets share a node, so the nodes that
+ * are asked before a verdict include one that has the receipt of any earlier verdict of the run.
+ *
+ * @param holders every node outside the registry, the coordinators included
+ */
+public record ReceiptQuorum(List<Address> holders, List<Address> coordinators) {
+    /** Requires all coordinators, or one of them in a majority of the holders. The first holder decides a tie. */
+    public void checkNodes(Set<Address> confirmedNodes) throws IOException {
+        int weight = 2 * confirmedNodes.size() + (confirmedNodes.contains(holders.getFirst()) ? 1 : 0);
+        boolean hasMajority = weight > holders.size() && !Collections.disjoint(confirmedNodes, coordinators);
+        if (!hasMajority && !confirmedNodes.containsAll(coordinators)) {
+            throw new IOException(
+                    "a verdict needs receipts on every coordinator, or on a majority of the nodes outside the first shard; these stored none: "
+                            + holders.stream()
+                                    .filter(node -> !confirmedNodes.contains(node))
+                                    .toList());
+        }
+    }
+}
