@@ -1,7 +1,11 @@
 package dev.effectcert.supervisor.sandbox;
 
+import dev.effectcert.supervisor.sandbox.network.Libc;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,16 +21,29 @@ final class DiskUsage extends SimpleFileVisitor<Path> {
 
     private static final long BYTES_PER_MIB = 1 << 20;
 
+    private static final int AT_FDCWD = -100;
+    private static final int AT_SYMLINK_NOFOLLOW = 0x100;
+    private static final int STATX_BLOCKS = 0x400;
+    private static final int STATX_BYTES = 256;
+    private static final int STX_BLOCKS_OFFSET = 48;
+    private static final int STX_BLOCK_BYTES = 512;
+
     private final long limitBytes;
+    private final boolean countsHoles;
     private long totalBytes;
 
-    private DiskUsage(long limitBytes) {
+    private DiskUsage(long limitBytes, boolean countsHoles) {
+        this.countsHoles = countsHoles;
         this.limitBytes = limitBytes;
     }
 
-    /** Stops counting once the sum exceeds {@code limitMib}. */
-    static long measureMib(List<Path> directories, int limitMib) {
-        DiskUsage usage = new DiskUsage(limitMib * BYTES_PER_MIB);
+    /**
+     * Stops counting once the sum exceeds {@code limitMib}.
+     *
+     * @param countsHoles whether a sparse file counts with its whole length, as it must if it will be copied
+     */
+    static long measureMib(List<Path> directories, int limitMib, boolean countsHoles) {
+        DiskUsage usage = new DiskUsage(limitMib * BYTES_PER_MIB, countsHoles);
         try {
             for (Path directory : directories) {
                 Files.walkFileTree(directory, usage);
@@ -44,7 +61,9 @@ final class DiskUsage extends SimpleFileVisitor<Path> {
 
     @Override
     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-        totalBytes += Math.max(BLOCK_BYTES, attributes.size());
+        long size = attributes.size();
+        totalBytes +=
+                Math.max(BLOCK_BYTES, countsHoles || size <= BLOCK_BYTES ? size : measureAllocatedBytes(file, size));
         return totalBytes > limitBytes ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
     }
 
@@ -56,5 +75,22 @@ final class DiskUsage extends SimpleFileVisitor<Path> {
     @Override
     public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure) {
         return FileVisitResult.CONTINUE;
+    }
+
+    /** The JDK has no attribute for the allocated blocks. A file that cannot be inspected counts with its {@code size}. */
+    private static long measureAllocatedBytes(Path file, long size) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+            Libc.callFunction(
+                    "statx",
+                    AT_FDCWD,
+                    arena.allocateFrom(file.toString()).address(),
+                    AT_SYMLINK_NOFOLLOW,
+                    STATX_BLOCKS,
+                    status.address());
+            return Math.min(size, status.get(ValueLayout.JAVA_LONG, STX_BLOCKS_OFFSET) * STX_BLOCK_BYTES);
+        } catch (IOException _) {
+            return size;
+        }
     }
 }

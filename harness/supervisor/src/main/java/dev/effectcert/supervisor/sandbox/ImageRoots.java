@@ -14,11 +14,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * The root file systems of a sandbox's images. Each is read-only, and has the run's directories at their usual paths, so
+ * The root file systems of a sandbox's images. Each is read-only, and has the data and log directories at their usual paths, so
  * the contract's variables hold in it. Thread-safe.
  */
 final class ImageRoots {
     private static final Path MOUNT_POINT = Path.of("/.images");
+    /** At its own path, such as /app, the build would hide the image's files, which are the ones that the digest covers. */
+    private static final Path BUILD_MOUNT_POINT = Path.of("/.build");
+
     private static final String DEFAULT_PATH = "/usr/local/sbin:/usr/local/bin:" + Namespaces.TOOL_PATH;
     private static final List<String> SYSTEM_PATHS = List.of("/dev", "/proc", "/sys/devices/system/cpu", "/tmp");
 
@@ -46,13 +49,14 @@ final class ImageRoots {
         image.appendConfiguration("passwd", "engine:x:%d:%<d::/tmp:/bin/sh".formatted(namespaces.getUserId()));
         image.appendConfiguration("group", "engine:x:%d:".formatted(namespaces.getUserId()));
         List<Path> sharedPaths = Stream.concat(
-                        SYSTEM_PATHS.stream().map(Path::of), Stream.of(paths.build(), paths.data(), paths.logs()))
+                        SYSTEM_PATHS.stream().map(Path::of), Stream.of(paths.data(), paths.logs()))
                 .map(Path::normalize)
                 .filter(Files::exists)
                 .toList();
         for (Path path : sharedPaths) {
             namespaces.bindPath(path, locateInSandbox(image.createDirectory(path)));
         }
+        namespaces.bindPath(paths.build().normalize(), locateInSandbox(image.createDirectory(BUILD_MOUNT_POINT)));
         images.put(name, image);
     }
 
@@ -67,9 +71,7 @@ final class ImageRoots {
         Image image = getImage(name);
         return createChrootCommand(
                 locateInSandbox(image.rootDirectory()),
-                image.workingDirectory().isEmpty()
-                        ? paths.build().normalize().toString()
-                        : "/" + image.workingDirectory());
+                image.workingDirectory().isEmpty() ? BUILD_MOUNT_POINT.toString() : "/" + image.workingDirectory());
     }
 
     /** A user namespace permits the chroot. The command runs without its capabilities. */

@@ -174,10 +174,10 @@ final class NamespaceSandbox implements Sandbox {
     @Override
     public Map<String, String> createBaseEnvironment(@Nullable String image) {
         Map<String, String> environment = ProcessSpec.createBaseEnvironment();
+        environment.putAll(Map.of("HOME", "/tmp", "TMPDIR", "/tmp", "USER", "engine", "LOGNAME", "engine"));
         if (image != null) {
             environment.putAll(images.getEnvironment(image));
         }
-        environment.putAll(Map.of("HOME", "/tmp", "TMPDIR", "/tmp", "USER", "engine", "LOGNAME", "engine"));
         return environment;
     }
 

@@ -91,10 +91,17 @@ final class Namespaces implements AutoCloseable {
      */
     List<String> createEntryCommand() {
         String entry = IS_ROOT ? "--setuid=%d --setgid=%d".formatted(userId, userId) : "--user --preserve-credentials";
-        return List.of(
+        List<String> command = new ArrayList<>();
+        if (IS_ROOT) {
+            // Opening /dev/stdout or /dev/stderr needs write permission on the output pipe, which root created.
+            command.addAll(List.of(
+                    "sh", "-c", "chown %d /proc/self/fd/1 && exec \"$@\"".formatted(userId), "effectcert-sandbox"));
+        }
+        command.addAll(List.of(
                 "nsenter --target=%d --mount --pid --ipc --net --no-fork %s setpriv --no-new-privs --inh-caps=-all --"
                         .formatted(init.pid(), entry)
-                        .split(" "));
+                        .split(" ")));
+        return command;
     }
 
     @Override

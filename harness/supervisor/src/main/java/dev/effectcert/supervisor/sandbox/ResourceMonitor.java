@@ -37,12 +37,12 @@ final class ResourceMonitor {
                         "logMib",
                         limits.logMib(),
                         SHORT_INTERVAL_MS,
-                        () -> DiskUsage.measureMib(List.of(paths.logs()), limits.logMib())),
+                        () -> DiskUsage.measureMib(List.of(paths.logs()), limits.logMib(), true)),
                 new Gauge(
                         "dataMib",
                         limits.dataMib(),
                         LONG_INTERVAL_MS,
-                        () -> DiskUsage.measureMib(paths.listDataDirectories(), limits.dataMib())));
+                        () -> DiskUsage.measureMib(paths.listDataDirectories(), limits.dataMib(), false)));
     }
 
     void startPolling(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {

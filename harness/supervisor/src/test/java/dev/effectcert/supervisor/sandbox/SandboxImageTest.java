@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.supervisor.sandbox.image.ImageUnpacker;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +96,45 @@ class SandboxImageTest extends SandboxFixture {
                         () -> ImageUnpacker.unpackImage(root.resolve("build"), "image", root.resolve("root"), 20 << 20))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContainingAll("image \"image\"", expectedMessage);
+    }
+
+    @Test
+    void shouldHonorTheHomeOfTheImage() throws Exception {
+        createImage("create_layout build/image; umoci config --image build/image:1.0 --config.env HOME=/app");
+        openSandbox("{}", List.of("image"), 1);
+
+        startCommand("image", "image-shell", "-c", "echo $HOME $TMPDIR")
+                .onExit()
+                .get();
+
+        assertThat(root.resolve("output")).content().isEqualTo("/app /tmp\n");
+    }
+
+    /** The build is outside /tmp, which hides the image's own /tmp in any case. */
+    @Test
+    void shouldNotHideTheImageBehindABuildAtTheSamePath() throws Exception {
+        Path temporaryRoot = root;
+        try {
+            root = Files.createTempDirectory(Path.of("/var/tmp"), "effectcert-image-");
+            createImage("""
+                    mkdir -p "upper$PWD/build"
+                    touch "upper$PWD/build/from-image"
+                    tar -cf upper.tar -C upper .
+                    create_layout build/image
+                    umoci config --image build/image:1.0 --config.workingdir "$PWD/build"
+                    """);
+            openSandbox("{}", List.of("image"), 1);
+
+            startCommand("image", "image-shell", "-c", "echo * /.build/*")
+                    .onExit()
+                    .get();
+
+            assertThat(root.resolve("output")).content().isEqualTo("from-image /.build/image\n");
+        } finally {
+            sandbox.close();
+            PathUtils.deleteDirectory(root);
+            root = temporaryRoot;
+        }
     }
 
     private void createImage(String script) throws Exception {

@@ -119,6 +119,7 @@ class SandboxTest extends SandboxFixture {
     @CsvSource(delimiter = '!', textBlock = """
             memoryMib ! for i in 1 2 3 4; do (printf -v text %10000000s; sleep 300; :) & done
             logMib    ! head -c 40M /dev/zero >$LOGS/file
+            logMib    ! truncate -s 40M $LOGS/file
             logMib    ! touch $LOGS/{1..8000}
             dataMib   ! head -c 20M /dev/zero | tee $DATA/file >/tmp/file
             threads   ! for i in {1..35}; do sleep 300 & done
@@ -130,6 +131,25 @@ class SandboxTest extends SandboxFixture {
         sandbox.startMonitor(event::complete, event::completeExceptionally);
         startScript(script + "; sleep 300");
         assertThat(event.get().limit()).isEqualTo(limit);
+    }
+
+    @Test
+    void shouldCountOnlyTheAllocatedBlocksOfSparseData() throws Exception {
+        openSandbox("{}");
+        runScript("head -c 3M /dev/urandom >$DATA/file; truncate -s 2G $DATA/file");
+
+        assertThat(DiskUsage.measureMib(List.of(root.resolve("data")), 100, false))
+                .isBetween(3L, 5L);
+    }
+
+    @Test
+    void shouldLetAProcessOpenItsOutputByName() throws Exception {
+        openSandbox("{}");
+        startCommand(null, "sh", "-c", "echo first >/dev/stdout; echo second >/dev/stderr")
+                .onExit()
+                .get();
+
+        assertThat(root.resolve("output")).content().isEqualTo("first\nsecond\n");
     }
 
     @Test

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls the C library. The constants of this package are those of Linux on x86-64 and AArch64. */
-final class Libc {
+public final class Libc {
     private static final StructLayout CALL_STATE = Linker.Option.captureStateLayout();
     private static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
     /** Both architectures pass integers and pointers in registers, also to a variadic function, so one signature fits all. */
@@ -25,6 +25,7 @@ final class Libc {
                             ValueLayout.JAVA_LONG,
                             ValueLayout.JAVA_LONG,
                             ValueLayout.JAVA_LONG,
+                            ValueLayout.JAVA_LONG,
                             ValueLayout.JAVA_LONG),
                     Linker.Option.captureCallState("errno"));
 
@@ -32,17 +33,17 @@ final class Libc {
 
     private Libc() {}
 
-    /** Calls a function of up to four {@code arguments} that returns -1 on failure. */
-    static int callFunction(String name, long... arguments) throws IOException {
+    /** Calls a function of up to five {@code arguments} that returns -1 on failure. */
+    public static int callFunction(String name, long... arguments) throws IOException {
         MemorySegment function =
                 FUNCTIONS.computeIfAbsent(name, Linker.nativeLinker().defaultLookup()::findOrThrow);
-        long[] registers = Arrays.copyOf(arguments, 4);
+        long[] registers = Arrays.copyOf(arguments, 5);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(CALL_STATE);
             int result;
             try {
-                result = (int)
-                        DOWNCALL.invokeExact(function, state, registers[0], registers[1], registers[2], registers[3]);
+                result = (int) DOWNCALL.invokeExact(
+                        function, state, registers[0], registers[1], registers[2], registers[3], registers[4]);
             } catch (Throwable e) {
                 throw new IllegalStateException("cannot call " + name, e);
             }
