@@ -47,6 +47,11 @@ record RunSealer(
                 .toList());
     }
 
+    /** Repeats a fence that failed at the seal, so that a writer that still runs acknowledges nothing after the export. */
+    void fenceUnsealedStreams(List<StreamSeal> seals) throws InterruptedException {
+        var _ = addRecoveredSeals(seals);
+    }
+
     private void assignAgents() throws InterruptedException {
         while (true) {
             List<Optional<String>> buildDirectories = agents.callAll(

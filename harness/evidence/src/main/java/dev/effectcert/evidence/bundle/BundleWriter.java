@@ -59,7 +59,7 @@ public final class BundleWriter {
         this.scheduleJson = scheduleJson;
     }
 
-    /** Only for copying streams: the bundle's schedule is empty, so it cannot be judged. */
+    /** Only for copying sealed streams: the bundle's schedule is empty, so it cannot be judged. */
     public BundleWriter(Path directory, RunDescription run) {
         this(directory, run, new byte[0]);
     }
@@ -91,15 +91,24 @@ public final class BundleWriter {
                 directory, createIndex(List.of(), writeStreams(supplier, _ -> ALL_BATCHES)), run, scheduleJson);
     }
 
-    /** Completes the bundle. A stream without an entry in {@code seals} is stored empty, as defective. */
+    /**
+     * Completes the bundle. A stream without an entry in {@code seals} is defective, but may hold acknowledged records, so
+     * a bundle with a schedule gets all its available batches.
+     */
     public Bundle writeSealed(List<StreamSeal> seals, StreamSupplier supplier) throws IOException {
         Map<StreamId, Long> batchCounts =
                 seals.stream().collect(Collectors.toMap(StreamSeal::stream, StreamSeal::batchCount));
         List<StreamSeal> orderedSeals = run.listStreams().stream()
                 .flatMap(stream -> seals.stream().filter(seal -> seal.stream().equals(stream)))
                 .toList();
-        return writeIndex(
-                createIndex(orderedSeals, writeStreams(supplier, stream -> batchCounts.getOrDefault(stream, 0L))));
+        long unsealedCount = scheduleJson.length == 0 ? 0 : ALL_BATCHES;
+        List<StreamSeal> exported = writeStreams(supplier, stream -> batchCounts.getOrDefault(stream, unsealedCount));
+        for (StreamId stream : run.listStreams()) {
+            if (!batchCounts.containsKey(stream)) {
+                syncPath(directory.resolve(BundleIndex.getFileName(stream)));
+            }
+        }
+        return writeIndex(createIndex(orderedSeals, exported));
     }
 
     /** Writes a bundle without a witness, and seals each stream where {@code supplier} ends it. */
@@ -135,8 +144,13 @@ public final class BundleWriter {
                     .map(stream ->
                             executor.submit(() -> writeStream(stream, batchCounts.applyAsLong(stream), supplier)))
                     .toList();
-            for (Future<StreamSeal> result : results) {
-                exported.add(result.get());
+            try {
+                for (Future<StreamSeal> result : results) {
+                    exported.add(result.get());
+                }
+            } finally {
+                // After a failure or an interrupt, closing the executor would wait for each unavailable replica.
+                executor.shutdownNow();
             }
         } catch (ExecutionException e) {
             throw new IOException("cannot write the bundle in " + directory + ": " + e.getCause(), e);

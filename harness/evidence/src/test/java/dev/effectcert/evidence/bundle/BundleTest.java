@@ -12,6 +12,7 @@ import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.stream.HashChain;
+import dev.effectcert.evidence.stream.RecordCodec;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.UnsupportedVersionException;
 import java.io.IOException;
@@ -107,6 +108,36 @@ class BundleTest {
 
         assertThatThrownBy(() -> Bundle.open(directory))
                 .hasMessage("seals.json has formatVersion 4, but only 1 to 3 are supported");
+    }
+
+    @Test
+    void shouldKeepRecordsOfStreamWithoutSeal() throws IOException {
+        BundleWriter writer = new BundleWriter(directory, RUN, "{}".getBytes(StandardCharsets.UTF_8));
+        writer.writeUnsealed(supplyRecords(1));
+
+        Bundle bundle = writer.writeSealed(List.of(), supplyRecords(RECORDS.size()));
+
+        List<EvidenceRecord> records = new ArrayList<>();
+        assertThat(bundle.readStream(FIRST, records::add).orElseThrow()).contains("has no seal");
+        assertThat(records).isEqualTo(RECORDS);
+        assertThat(bundle.findAlterations()).isEmpty();
+        assertThat(bundle.listCompleteSeals()).isEmpty();
+    }
+
+    @Test
+    void shouldCopyOnlySealedStreamsWithoutSchedule() throws IOException {
+        Bundle copy = new BundleWriter(directory, RUN).writeSealed(List.of(), supplyRecords(RECORDS.size()));
+
+        assertThat(copy.getStreamPath(FIRST)).isEmptyFile();
+    }
+
+    private static BundleWriter.StreamSupplier supplyRecords(int availableCount) {
+        return (chain, batchCount, sink) -> {
+            while (chain.getBatchCount() < Math.min(batchCount, availableCount)) {
+                EvidenceRecord record = RECORDS.get(Math.toIntExact(chain.getBatchCount()));
+                sink.acceptBatch(chain.createBatch(1, List.of(RecordCodec.encodeRecord(record))));
+            }
+        };
     }
 
     private Bundle writeBundle() throws IOException {
