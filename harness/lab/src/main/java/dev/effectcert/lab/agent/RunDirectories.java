@@ -3,6 +3,7 @@ package dev.effectcert.lab.agent;
 import dev.effectcert.agent.api.AgentEndpoints;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.archive.ArchiveExtractor;
+import dev.effectcert.lab.archive.BuildContents;
 import dev.effectcert.lab.archive.BuildDigest;
 import dev.effectcert.lab.archive.BuildScanner;
 import dev.effectcert.lab.archive.ScratchDirectory;
@@ -115,10 +116,10 @@ public final class RunDirectories implements AutoCloseable {
         fetchArchive(request, archive);
         ArchiveExtractor.extractStoredBuild(archive, directory);
         Files.delete(archive);
-        String actualDigest = BuildDigest.computeDigest(BuildScanner.scanBuild(
-                directory.resolve(build.manifestName()), build.manifest().files(), BuildScanner.Source.STORED));
-        if (!actualDigest.equals(build.buildDigest())) {
-            throw new IOException("the extracted files have the digest " + actualDigest);
+        BuildContents contents = BuildScanner.scanBuild(
+                directory.resolve(build.manifestName()), build.manifest().files(), BuildScanner.Source.STORED);
+        if (!BuildDigest.matchesDigest(contents, build.buildDigest())) {
+            throw new IOException("the extracted files have the digest " + BuildDigest.computeDigest(contents));
         }
         return directory;
     }

@@ -42,7 +42,7 @@ public record BuildContents(
         return names;
     }
 
-    /** Lists the executable files. The digest does not cover file modes. */
+    /** Lists the executable files. */
     public List<String> listExecutables() {
         return files.stream()
                 .filter(name -> Files.isExecutable(resolvePath(name)))

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Identifies a build by its manifest, the path and content of each file, and the path and target of each link. */
+/** Identifies a build by its manifest, the path, content and executable bit of each file, and the path and target of each link. */
 public final class BuildDigest {
     /** Marks the output directory of a run, which is no part of a build. */
     public static final String OUTPUT_MARKER_FILE = ".effectcert-output";
@@ -22,6 +22,16 @@ public final class BuildDigest {
     }
 
     public static String computeDigest(BuildContents contents) throws IOException {
+        return computeDigest(contents, contents.listExecutables());
+    }
+
+    /** Also accepts the digest without executable bits, under which releases before 0.4.0 stored a build. */
+    public static boolean matchesDigest(BuildContents contents, String digest) throws IOException {
+        return computeDigest(contents).equals(digest)
+                || computeDigest(contents, List.of()).equals(digest);
+    }
+
+    private static String computeDigest(BuildContents contents, List<String> executables) throws IOException {
         SortedMap<String, String> fileDigests = new TreeMap<>();
         for (String name : contents.files()) {
             fileDigests.put(name, Sha256.digestFile(contents.resolvePath(name)));
@@ -32,6 +42,9 @@ public final class BuildDigest {
         // An empty map would change the digest of every stored build.
         if (!contents.links().isEmpty()) {
             parts.put("links", contents.links());
+        }
+        if (!executables.isEmpty()) {
+            parts.put("executables", executables);
         }
         return Sha256.digestBytes(Json.encode(parts));
     }

@@ -53,6 +53,22 @@ class BuildDigestTest {
                 .hasMessageContaining("engine.yaml: files: \"host.jar\" does not exist");
     }
 
+    @Test
+    void shouldChangeWithExecutableBit() throws IOException {
+        Path manifest = createBuild("build");
+        String before = BuildDigest.computeDigest(manifest, List.of("lib"));
+
+        assertThat(manifest.resolveSibling("lib/host").toFile().setExecutable(true))
+                .isTrue();
+
+        assertThat(BuildDigest.computeDigest(manifest, List.of("lib"))).isNotEqualTo(before);
+        BuildContents stored = BuildScanner.scanBuild(manifest, List.of("lib"), BuildScanner.Source.STORED);
+        assertThat(BuildDigest.matchesDigest(stored, before))
+                .as("as an earlier release stored it")
+                .isTrue();
+        assertThat(BuildDigest.matchesDigest(stored, "sha256:0")).isFalse();
+    }
+
     private Path createBuild(String name) throws IOException {
         Files.writeString(
                 Files.createDirectories(directory.resolve(name, "lib")).resolve("host"), "code");
