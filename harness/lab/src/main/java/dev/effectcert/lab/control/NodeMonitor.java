@@ -119,7 +119,8 @@ final class NodeMonitor implements AutoCloseable {
                         details == null ? Stream.empty() : details.runIds().stream())
                 .distinct()
                 .flatMap(runId -> store.findRun(runId).stream())
-                .filter(run -> run.countHostsOn(agent.name()) > 0);
+                .filter(run -> run.listShares().stream()
+                        .anyMatch(share -> share.agent().equals(agent.name())));
     }
 
     private Capacity sumUsage(NodeConfig agent) {
