@@ -73,6 +73,9 @@ public final class SubmissionService {
                         "team " + team + " has no build with buildId " + buildId
                                 + "; if it has expired, upload it again"));
         Profile profile = loadProfile(request);
+        Optional<String> shortage =
+                HeapEstimate.describeShortage(profile, Runtime.getRuntime().maxMemory());
+        checks.require(shortage.isEmpty(), "profile", shortage.orElse(""));
         long seed = Objects.requireNonNullElseGet(
                 request.seed(), () -> ThreadLocalRandom.current().nextLong(Integer.MAX_VALUE));
         Manifest manifest = build.manifest();
