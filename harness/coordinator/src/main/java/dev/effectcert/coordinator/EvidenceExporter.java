@@ -6,6 +6,7 @@ import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.provisional.ProvisionalJudge;
 import dev.effectcert.witness.WitnessClient;
 import java.io.IOException;
@@ -17,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,10 +35,13 @@ final class EvidenceExporter implements AutoCloseable {
     // A judgment uses every core, so it is followed by a pause of this many times its duration.
     private static final int PAUSE_FACTOR = 3;
     private static final long MAX_WARM_UP_EFFECTS = 3_000_000;
+    private static final AtomicLong LARGEST_WARM_UP = new AtomicLong();
+    // The export waits for the last prefetch.
+    private static final Duration JUDGMENT_TIMEOUT = Duration.ofMinutes(2);
 
     private final WitnessClient witness;
     private final BundleWriter writer;
-    private final ProvisionalJudge judge = new ProvisionalJudge();
+    private volatile @Nullable ProvisionalJudge provisionalJudge;
     private final ExecutorService prefetcher = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("evidence-prefetch").daemon().factory());
     private Future<?> lastPrefetch = CompletableFuture.completedFuture(null);
@@ -45,6 +52,11 @@ final class EvidenceExporter implements AutoCloseable {
     EvidenceExporter(WitnessClient witness, RunDescription run, byte[] scheduleJson, Path outputDirectory) {
         this.witness = witness;
         writer = new BundleWriter(outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY), run, scheduleJson);
+    }
+
+    /** Must precede the first prefetch. */
+    void enableProvisionalJudge() {
+        provisionalJudge = new ProvisionalJudge();
     }
 
     void enableWarmUp() {
@@ -66,6 +78,8 @@ final class EvidenceExporter implements AutoCloseable {
 
     Bundle exportEvidence(List<StreamSeal> seals, Duration timeout) throws IOException {
         prefetcher.close();
+        // The judge needs its heap.
+        provisionalJudge = null;
         return witness.exportSealed(writer, seals, timeout);
     }
 
@@ -78,20 +92,28 @@ final class EvidenceExporter implements AutoCloseable {
 
     private void prefetchEvidence(long effectCount, boolean isQuiet) {
         RunDescription run = writer.getRun();
+        ProvisionalJudge judge = provisionalJudge;
         try {
-            Bundle unsealed = witness.exportUnsealed(writer, judge::addRecord);
-            if (violation.isEmpty()) {
-                SharedJudge.runUnlessBusy(() -> findViolation(unsealed));
+            Bundle unsealed = witness.exportUnsealed(writer, judge == null ? _ -> {} : judge::addRecord);
+            if (judge != null && violation.isEmpty()) {
+                SharedJudge.INSTANCE.runUnlessBusy(() -> findViolation(judge, unsealed), JUDGMENT_TIMEOUT);
             }
-            if (warmsUpJudge && (isQuiet || effectCount >= MAX_WARM_UP_EFFECTS)) {
-                SharedJudge.warmUpJudge(unsealed, Math.min(run.profile().steps(), MAX_WARM_UP_EFFECTS));
+            // A judgment makes the JVM load and compile the judge, unless an earlier one was as large.
+            long warmUpCount = Math.min(run.profile().steps(), MAX_WARM_UP_EFFECTS);
+            if (warmsUpJudge
+                    && (isQuiet || effectCount >= MAX_WARM_UP_EFFECTS)
+                    && LARGEST_WARM_UP.getAndAccumulate(warmUpCount, Math::max) < warmUpCount) {
+                var _ = SharedJudge.INSTANCE.runJudgment(() -> Judge.judgeEvidence(unsealed), JUDGMENT_TIMEOUT);
             }
+        } catch (TimeoutException _) {
+            LOG.warn("Run {} gets no further provisional judgment, because one took {}", run.runId(), JUDGMENT_TIMEOUT);
+            provisionalJudge = null;
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOG.debug("Prefetching the evidence of run {} failed", run.runId(), e);
         }
     }
 
-    private void findViolation(Bundle unsealed) {
+    private void findViolation(ProvisionalJudge judge, Bundle unsealed) {
         long startNs = System.nanoTime();
         try {
             violation = judge.findViolation(unsealed);

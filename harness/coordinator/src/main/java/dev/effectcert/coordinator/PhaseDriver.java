@@ -41,6 +41,10 @@ final class PhaseDriver {
         isCancelled = true;
     }
 
+    boolean isCancelled() {
+        return isCancelled;
+    }
+
     void skipRemainingWork() {
         isSkipRequested = true;
     }

@@ -3,6 +3,7 @@ package dev.effectcert.coordinator;
 import dev.effectcert.agent.api.AgentClient;
 import dev.effectcert.agent.api.HttpAgentClient;
 import dev.effectcert.agent.api.Progress;
+import dev.effectcert.coordinator.CrashCounter.Task;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
@@ -13,6 +14,7 @@ import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.registry.RegistryUnavailableException;
 import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.report.RunOutput;
+import dev.effectcert.report.SigningKey;
 import dev.effectcert.report.UnjudgedVerdict;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.JsonClient;
@@ -28,8 +30,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state machine of one run: register, assign, drive the phases, seal, judge, publish, release.
@@ -40,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 public final class RunExecution implements AutoCloseable {
     public static final String EVIDENCE_DIRECTORY = "evidence";
     public static final String LOG_DIRECTORY = "logs";
+    private static final Logger LOG = LoggerFactory.getLogger(RunExecution.class);
+    // About 50 times what the largest profile needs.
+    private static final Duration JUDGMENT_TIMEOUT = Duration.ofMinutes(30);
 
     private final CoordinatorContext context;
     private final RegistryClient registry;
@@ -130,6 +139,10 @@ public final class RunExecution implements AutoCloseable {
             exporter.enableWarmUp();
         }
         Optional<List<StreamSeal>> storedSeals = registry.getSeals(run.runId());
+        if (storedSeals.isEmpty() && createCounter(Task.PROVISIONAL_JUDGMENT).beginAttempt()) {
+            // It holds its records until the seal, so every takeover before that counts against it.
+            exporter.enableProvisionalJudge();
+        }
         List<StreamSeal> seals = storedSeals.isPresent() ? storedSeals.get() : sealer.sealEvidence(driver);
         PublicationTimer timer = new PublicationTimer(isResumed);
         if (storedSeals.isEmpty()) {
@@ -140,13 +153,15 @@ public final class RunExecution implements AutoCloseable {
         reporter.reportStage("judging");
         Bundle evidence = exportEvidence();
         timer.finishStep("export");
-        Verdict verdict = SharedJudge.runJudgment(
-                () -> storedSeals.isPresent() ? judgeAsSuccessor(evidence) : Judge.judgeEvidence(evidence));
+        Verdict verdict = judgeEvidence(evidence);
         timer.finishStep("judge");
 
         reporter.reportStage("publishing");
         files.saveEvidence(evidence);
         timer.finishStep("archive");
+        if (verdict.outcome() == Outcome.PASS && (files.isCancelled() || driver.isCancelled())) {
+            verdict = UnjudgedVerdict.createCancelled(evidence);
+        }
         registry.publishVerdict(
                 context.epoch(),
                 run.runId(),
@@ -156,16 +171,37 @@ public final class RunExecution implements AutoCloseable {
         return evidence;
     }
 
-    private Verdict judgeAsSuccessor(Bundle evidence) {
-        int failureCount = UnfinishedJudgments.loadFrom(registry, run.runId()).count();
-        if (failureCount >= UnfinishedJudgments.LIMIT) {
-            return UnjudgedVerdict.createAbandoned(evidence);
+    private Verdict judgeEvidence(Bundle evidence) throws InterruptedException {
+        return runLimited(Task.JUDGMENT, () -> {
+                    reporter.reportStage("judging");
+                    return Judge.judgeEvidence(evidence);
+                })
+                .orElseGet(() -> UnjudgedVerdict.createAbandoned(evidence));
+    }
+
+    private String renderReport(Bundle evidence, Verdict verdict) throws InterruptedException {
+        SigningKey key = context.signingKey();
+        Optional<String> report = UnjudgedVerdict.isAbandoned(verdict)
+                ? Optional.empty()
+                : runLimited(
+                        Task.REPORT,
+                        () -> RunOutput.renderReport(outputDirectory, evidence, verdict, key, files.getCommands()));
+        return report.orElseGet(
+                () -> RunOutput.renderPlainReport(evidence.getRun(), verdict, key, files.getCommands()));
+    }
+
+    /** Returns empty if {@code work} times out, or has ended several coordinators in a row. */
+    private <T> Optional<T> runLimited(Task task, Supplier<T> work) throws InterruptedException {
+        try {
+            return SharedJudge.INSTANCE.runJudgment(() -> createCounter(task).runAttempt(work), JUDGMENT_TIMEOUT);
+        } catch (TimeoutException _) {
+            LOG.warn("Task {} of run {} did not end within {}", task, run.runId(), JUDGMENT_TIMEOUT);
+            return Optional.empty();
         }
-        new UnfinishedJudgments(failureCount + 1).storeIn(registry, context.epoch(), run.runId());
-        reporter.reportStage("judging");
-        Verdict verdict = Judge.judgeEvidence(evidence);
-        new UnfinishedJudgments(0).storeIn(registry, context.epoch(), run.runId());
-        return verdict;
+    }
+
+    private CrashCounter createCounter(Task task) {
+        return new CrashCounter(context, task, run.runId());
     }
 
     /** The execution that published the verdict may have had another output directory. */
@@ -174,8 +210,9 @@ public final class RunExecution implements AutoCloseable {
         return saved.isPresent() ? saved.get() : exportEvidence();
     }
 
-    private Bundle exportEvidence() throws IOException {
+    private Bundle exportEvidence() throws IOException, InterruptedException {
         List<StreamSeal> seals = registry.getSeals(run.runId()).orElseThrow();
+        sealer.fenceUnsealedStreams(seals);
         return exporter.exportEvidence(seals, context.outageTimeout());
     }
 
@@ -196,14 +233,12 @@ public final class RunExecution implements AutoCloseable {
                 .orElse(null);
         // The report of a failure quotes the engine's logs. No other verdict waits for them.
         List<String> earlyMissingLogs = verdict.outcome() == Outcome.FAIL ? collectLogs() : null;
-        RunOutput.writeFiles(outputDirectory, evidence, verdictJson, context.signingKey(), files.getCommands());
+        RunOutput.writeFiles(
+                outputDirectory, evidence, verdictJson, context.signingKey(), renderReport(evidence, verdict));
         List<String> missingLogs = earlyMissingLogs != null ? earlyMissingLogs : collectLogs();
         RunResult result = new RunResult(verdict, true, abortCause);
         boolean hasOlderRules = verdict.rulesVersion() < Verdict.RULES_VERSION && !UnjudgedVerdict.isAbandoned(verdict);
-        files.saveResults(
-                result,
-                hasOlderRules ? SharedJudge.runJudgment(() -> judgeAsSuccessor(evidence)) : verdict,
-                missingLogs);
+        files.saveResults(result, hasOlderRules ? judgeEvidence(evidence) : verdict, missingLogs);
         agents.excludeSilent().sendToAvailable(agent -> agent.getClient().releaseRun());
         return result;
     }
@@ -211,7 +246,10 @@ public final class RunExecution implements AutoCloseable {
     private RunResult reportUnpublished(String cause) throws IOException, InterruptedException {
         Verdict verdict = UnpublishedVerdict.writeVerdict(
                 outputDirectory, run, plan, registration.submittedAt(), cause, files.getCommands());
-        collectLogs();
+        if (!files.isResumable()) {
+            // An agent kills a sandboxed engine before it serves the logs.
+            collectLogs();
+        }
         return new RunResult(verdict, false, null);
     }
 

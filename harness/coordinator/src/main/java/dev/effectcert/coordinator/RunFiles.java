@@ -27,6 +27,12 @@ public interface RunFiles {
     /** Called before publication, because a second export of incomplete evidence may differ from the judged one. */
     void saveEvidence(Bundle evidence) throws IOException, InterruptedException;
 
+    /** Returns whether a cancellation has been acknowledged. None is once {@link #saveEvidence} has returned. */
+    boolean isCancelled();
+
+    /** Returns whether a successor continues a run that an execution leaves unpublished. */
+    boolean isResumable();
+
     /** Called with the registry's verdict, which is signed only if this returns. */
     void recordPublication(Verdict verdict) throws IOException, InterruptedException;
 
@@ -62,6 +68,16 @@ public interface RunFiles {
 
         @Override
         public void saveEvidence(Bundle evidence) {}
+
+        @Override
+        public boolean isCancelled() {
+            return false;
+        }
+
+        @Override
+        public boolean isResumable() {
+            return false;
+        }
 
         @Override
         public Optional<Bundle> restoreEvidence() throws IOException {

@@ -38,29 +38,40 @@ public final class RunOutput {
     public static void writeFiles(Path outputDirectory, byte[] verdictJson, SigningKey key, RunCommands commands)
             throws IOException {
         Bundle evidence = Bundle.open(outputDirectory.resolve(EVIDENCE_DIRECTORY));
-        writeFiles(outputDirectory, evidence, verdictJson, key, commands);
+        String html = renderReport(outputDirectory, evidence, Verdict.decodeJson(verdictJson), key, commands);
+        writeFiles(outputDirectory, evidence, verdictJson, key, html);
     }
 
-    /** Takes the open bundle of {@code outputDirectory}, so that streams which it has verified are not hashed again. */
+    /** Returns {@code report.html}. It reads the evidence again, so it can need as much memory as the judge. */
+    public static String renderReport(
+            Path outputDirectory, Bundle evidence, Verdict verdict, SigningKey key, RunCommands commands) {
+        return HtmlReport.renderPublished(
+                verdict, evidence, outputDirectory, commands, createSignature(verdict, evidence.getRun(), key));
+    }
+
+    /** Returns a {@code report.html} that shows only what {@code verdict} holds. */
+    public static String renderPlainReport(RunDescription run, Verdict verdict, SigningKey key, RunCommands commands) {
+        return HtmlReport.renderWithoutEvidence(verdict, run, commands, createSignature(verdict, run, key));
+    }
+
+    private static HtmlReport.Signature createSignature(Verdict verdict, RunDescription run, SigningKey key) {
+        return new HtmlReport.Signature(
+                key.getVerificationKey().getFingerprint(), Exclusions.listExclusions(verdict, run));
+    }
+
+    /** Takes the open bundle of {@code outputDirectory}, and the rendered report. */
     public static void writeFiles(
-            Path outputDirectory, Bundle evidence, byte[] verdictJson, SigningKey key, RunCommands commands)
-            throws IOException {
+            Path outputDirectory, Bundle evidence, byte[] verdictJson, SigningKey key, String html) throws IOException {
         Verdict verdict = Verdict.decodeJson(verdictJson);
         if (!evidence.getDigest().equals(verdict.evidenceDigest())) {
             throw new IOException("the evidence in %s has digest %s, but the verdict was judged from %s"
                     .formatted(outputDirectory, evidence.getDigest(), verdict.evidenceDigest()));
         }
         checkScheduleDigest(evidence, verdict.scheduleDigest());
-        VerificationKey publicKey = key.getVerificationKey();
-        HtmlReport.Signature signature = new HtmlReport.Signature(
-                publicKey.getFingerprint(), Exclusions.listExclusions(verdict, evidence.getRun()));
-        writeReports(
-                outputDirectory,
-                verdict,
-                evidence.getRun(),
-                HtmlReport.renderPublished(verdict, evidence, outputDirectory, commands, signature));
-        Files.writeString(outputDirectory.resolve(PUBLIC_KEY_FILE), publicKey.encodePem());
-
+        writeReports(outputDirectory, verdict, evidence.getRun(), html);
+        Files.writeString(
+                outputDirectory.resolve(PUBLIC_KEY_FILE),
+                key.getVerificationKey().encodePem());
         // verdict.json appears last and atomically, so a published verdict never lacks its signature.
         Path pendingVerdict = Files.write(outputDirectory.resolve(VERDICT_FILE + ".tmp"), verdictJson);
         Map<String, String> fileDigests = new HashMap<>();

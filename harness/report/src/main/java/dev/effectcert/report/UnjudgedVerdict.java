@@ -28,10 +28,20 @@ public final class UnjudgedVerdict {
                 evidence.getPlan(),
                 evidence.getDigest(),
                 ABANDONED_SUMMARY,
-                "several coordinators in a row ended while judging this run; their heap may be too small");
+                "judging this run timed out, or ended several coordinators in a row; their heap may be too small");
     }
 
-    /** Returns whether {@code verdict} claims to be one of {@link #createAbandoned}. The judge never skips every row. */
+    /** Returns the verdict that replaces a pass if the run was cancelled too late for {@code evidence} to show it. */
+    public static Verdict createCancelled(Bundle evidence) {
+        return createVerdict(
+                evidence.getRun(),
+                evidence.getPlan(),
+                evidence.getDigest(),
+                "The outcome is runner_blocked, because the run was cancelled.",
+                "the run was cancelled before its verdict was published");
+    }
+
+    /** Returns whether {@code verdict} claims to be one of {@link #createAbandoned} or {@link #createCancelled}. The judge never skips every row. */
     public static boolean isAbandoned(Verdict verdict) {
         return !verdict.requirements().isEmpty()
                 && verdict.requirements().stream().allMatch(row -> row.reason() == Reason.NOT_JUDGED);

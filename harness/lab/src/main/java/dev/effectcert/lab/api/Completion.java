@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param abortCause why the run was sealed early; it may quote an engine's log
  * @param rerunId the run that the lab queued because this one could not be judged, or not by the current rules
+ * @param rulesVersion the newest rules that are known to give this outcome; null if they are older than version 4
  * @param warnings what the results lack, and why the verdict may be outdated
  */
 public record Completion(
@@ -27,7 +28,9 @@ public record Completion(
         @Nullable String rerunId,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        List<String> warnings) {
+        List<String> warnings,
+
+        @Nullable Integer rulesVersion) {
     // An engine's text must not make the run's record too large for the registry.
     private static final int MAX_TEXT_LENGTH = 8192;
     private static final int MAX_WARNING_LENGTH = 512;
@@ -42,8 +45,25 @@ public record Completion(
                 .toList();
     }
 
+    /** Creates a completion without a {@code rulesVersion}. */
+    public Completion(
+            Instant finishedAt,
+            Outcome outcome,
+            boolean certifying,
+            String summary,
+            String evidenceDigest,
+            @Nullable String abortCause,
+            @Nullable String rerunId,
+            List<String> warnings) {
+        this(finishedAt, outcome, certifying, summary, evidenceDigest, abortCause, rerunId, warnings, null);
+    }
+
     public static Completion summarizeVerdict(
-            Verdict verdict, @Nullable String abortCause, @Nullable String rerunId, List<String> warnings) {
+            Verdict verdict,
+            int rulesVersion,
+            @Nullable String abortCause,
+            @Nullable String rerunId,
+            List<String> warnings) {
         return new Completion(
                 Instant.now(),
                 verdict.outcome(),
@@ -52,7 +72,8 @@ public record Completion(
                 verdict.evidenceDigest(),
                 abortCause,
                 rerunId,
-                warnings);
+                warnings,
+                rulesVersion);
     }
 
     public Completion withWarning(String warning) {
@@ -64,12 +85,21 @@ public record Completion(
                 evidenceDigest,
                 abortCause,
                 rerunId,
-                Stream.concat(Stream.of(warning), warnings.stream()).toList());
+                Stream.concat(Stream.of(warning), warnings.stream()).toList(),
+                rulesVersion);
     }
 
     public Completion withRerunId(@Nullable String newRerunId) {
         return new Completion(
-                finishedAt, outcome, certifying, summary, evidenceDigest, abortCause, newRerunId, warnings);
+                finishedAt,
+                outcome,
+                certifying,
+                summary,
+                evidenceDigest,
+                abortCause,
+                newRerunId,
+                warnings,
+                rulesVersion);
     }
 
     private static String truncateText(String text, int maxLength) {

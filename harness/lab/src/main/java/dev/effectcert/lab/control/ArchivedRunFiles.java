@@ -99,6 +99,16 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
+    public boolean isCancelled() {
+        return lab.store().getRun(spec.runId()).cancelRequested();
+    }
+
+    @Override
+    public boolean isResumable() {
+        return true;
+    }
+
+    @Override
     public Optional<Bundle> restoreEvidence() throws IOException, InterruptedException {
         return Optional.of(lab.bundles()
                 .restoreBundle(
@@ -126,6 +136,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
                 : null;
         Completion completion = Completion.summarizeVerdict(
                 verdict,
+                (upgradeWarning.isPresent() ? verdict : currentVerdict).rulesVersion(),
                 result.abortCause(),
                 rerunId,
                 Stream.concat(upgradeWarning.stream(), missingLogs.stream()).toList());

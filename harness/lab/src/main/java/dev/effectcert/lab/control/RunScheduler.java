@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class RunScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunScheduler.class);
     private static final Duration INTERVAL = Duration.ofMillis(200);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
     // Bounds the cost of a status request.
     private static final int MAX_FORECAST_RUNS = 200;
 
@@ -82,12 +84,21 @@ final class RunScheduler implements AutoCloseable {
                 lab.nodes().getAgentPool());
     }
 
-    /** Interrupts the workers and waits for them. Their runs continue on the agents until the next epoch resumes them. */
+    /**
+     * Interrupts the workers. Their runs continue on the agents until the next epoch resumes them. The wait is limited, because
+     * the epoch fences a worker that hangs, and this coordinator must become a standby.
+     */
     @Override
     public void close() {
         task.close();
         executor.shutdownNow();
-        executor.close();
+        try {
+            if (!executor.awaitTermination(CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+                LOG.warn("A worker of the runs {} did not end within {}", workers.keySet(), CLOSE_TIMEOUT);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void admitRuns() {

@@ -1,9 +1,11 @@
 package dev.effectcert.lab.control;
 
+import dev.effectcert.coordinator.CrashCounter;
 import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.RunResult;
+import dev.effectcert.coordinator.SharedJudge;
 import dev.effectcert.coordinator.StaleEpochException;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.gateway.StepTokens;
@@ -14,13 +16,20 @@ import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RunPlans;
 import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.registry.RegistryRefusedException;
+import dev.effectcert.registry.RegistryUnavailableException;
 import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.transport.Address;
+import dev.effectcert.transport.HttpStatusException;
+import dev.effectcert.transport.NoResponseException;
+import dev.effectcert.verdict.text.Messages;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +40,16 @@ final class RunWorker {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
 
+    // More than the attempts after which a judgment that throws is abandoned, which still gives a verdict.
+    private static final int MAX_FAILURE_COUNT = CrashCounter.LIMIT + 2;
+
     private final LabContext lab;
     private final RunSpec spec;
     private final Allocation allocation;
     private volatile RunProgress progress = RunProgress.STARTING;
     private volatile @Nullable String problem;
     private @Nullable RunExecution execution;
+    private int failureCount;
 
     RunWorker(LabContext lab, RunSpec spec, Allocation allocation) {
         this.lab = lab;
@@ -67,17 +80,11 @@ final class RunWorker {
     }
 
     private boolean attemptRun() throws InterruptedException {
-        try (ScratchDirectory scratch = lab.createScratch()) {
-            if (!executeRun(scratch).isPublished()) {
-                // The publication may still be in transit, and only a new epoch fences it.
-                lab.session().closeSession();
-            }
+        try {
+            executeOrRejectRun();
         } catch (StaleEpochException _) {
             lab.session().closeSession();
-        } catch (RunPlans.RejectedRunException e) {
-            LOG.warn("Run {} is cancelled: {}", spec.runId(), e.getMessage());
-            lab.store().updateRun(spec.runId(), run -> run.withRejection(String.valueOf(e.getMessage())));
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             problem = e.toString();
             if (lab.session().isOpen()) {
                 LOG.warn("Run {} failed in stage {}", spec.runId(), progress.stage(), e);
@@ -86,17 +93,105 @@ final class RunWorker {
         return lab.store().getRun(spec.runId()).getState().isFinal();
     }
 
+    private void executeOrRejectRun() throws IOException, InterruptedException {
+        try (ScratchDirectory scratch = lab.createScratch()) {
+            if (!executeRun(scratch).isPublished()) {
+                // The publication may still be in transit, and only a new epoch fences it.
+                lab.session().closeSession();
+            }
+        } catch (RunPlans.RejectedRunException e) {
+            if (!rejectRun(String.valueOf(e.getMessage()))) {
+                throw new IOException(e.getMessage(), e);
+            }
+        } catch (RuntimeException | Error e) {
+            boolean isRejected = !isOutage(e)
+                    && ++failureCount >= MAX_FAILURE_COUNT
+                    && rejectRun("the coordinator failed in " + failureCount + " attempts to execute this run: " + e);
+            if (!isRejected) {
+                throw e;
+            }
+        }
+    }
+
+    /** An outage of a node or a disk may last any time, and is no fault of this run. */
+    private static boolean isOutage(Throwable failure) {
+        return failure instanceof StaleEpochException
+                || failure instanceof RegistryRefusedException
+                || failure instanceof RegistryUnavailableException
+                || failure instanceof NoResponseException
+                || failure instanceof HttpStatusException
+                || failure instanceof UncheckedIOException;
+    }
+
+    /** Frees the run's agents. Returns false for a run with a verdict, which must still get its files. */
+    private boolean rejectRun(String cause) {
+        if (lab.store().getRun(spec.runId()).completion() != null
+                || lab.coordinator().registry().getVerdict(spec.runId()).isPresent()) {
+            return false;
+        }
+        LOG.warn("Run {} is cancelled: {}", spec.runId(), cause);
+        lab.store().updateRun(spec.runId(), run -> run.withRejection(Messages.abbreviateText(cause)));
+        return true;
+    }
+
     private RunResult executeRun(ScratchDirectory scratch)
+            throws IOException, InterruptedException, RunPlans.RejectedRunException {
+        try (PreparedRun run = prepareWithinCrashLimit(scratch)) {
+            execution = run.execution();
+            return run.execution().executeRun();
+        } finally {
+            // It holds the plan, which the next attempt loads again.
+            execution = null;
+        }
+    }
+
+    private PreparedRun prepareWithinCrashLimit(ScratchDirectory scratch)
+            throws IOException, InterruptedException, RunPlans.RejectedRunException {
+        CrashCounter counter = new CrashCounter(lab.coordinator(), CrashCounter.Task.PLANNING, spec.runId());
+        // After one crash the plan is loaded alone, so that no other run's crashes count against this one.
+        CompletableFuture<Void> release =
+                counter.hasUnfinishedAttempt() ? SharedJudge.INSTANCE.acquirePermit() : new CompletableFuture<>();
+        try {
+            if (!counter.beginAttempt()) {
+                throw new RunPlans.RejectedRunException(
+                        CrashCounter.LIMIT
+                                + " coordinators in a row ended while loading the plan of this run; their heap may be too small");
+            }
+            PreparedRun run;
+            try {
+                run = prepareRun(scratch);
+            } catch (IOException | RuntimeException e) {
+                counter.finishAttempt();
+                throw e;
+            }
+            try {
+                counter.finishAttempt();
+            } catch (RuntimeException e) {
+                run.close();
+                throw e;
+            }
+            return run;
+        } finally {
+            release.complete(null);
+        }
+    }
+
+    private PreparedRun prepareRun(ScratchDirectory scratch)
             throws IOException, InterruptedException, RunPlans.RejectedRunException {
         Build build = lab.builds().getBuild(spec.archiveDigest());
         Optional<RunRegistration> stored = lab.coordinator().registry().getRun(spec.runId());
         RunRegistration registration = stored.orElseGet(() -> createRegistration(build));
         Plan plan = new RunPlans(lab.store(), lab.archives(), scratch)
                 .loadPlan(registration.description(), stored.isPresent());
-        try (ArchivedRunFiles files = new ArchivedRunFiles(lab, spec, build, plan, scratch);
-                RunExecution current = new RunExecution(lab.coordinator(), registration, files, this::acceptProgress)) {
-            execution = current;
-            return current.executeRun();
+        ArchivedRunFiles files = new ArchivedRunFiles(lab, spec, build, plan, scratch);
+        return new PreparedRun(files, new RunExecution(lab.coordinator(), registration, files, this::acceptProgress));
+    }
+
+    private record PreparedRun(ArchivedRunFiles files, RunExecution execution) implements AutoCloseable {
+        @Override
+        public void close() {
+            execution.close();
+            files.close();
         }
     }
 

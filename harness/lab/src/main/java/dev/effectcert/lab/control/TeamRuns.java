@@ -17,6 +17,7 @@ import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Verdict;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -59,7 +60,13 @@ public final class TeamRuns {
     public RunStatus cancelRun(String runId) {
         RunRecord last = store.cancelRun(getRecord(runId).getId());
         if (!last.cancelRequested()) {
-            throw new HttpStatusException(409, "run " + last.getId() + " has already finished");
+            throw last.isBeingPublished()
+                    ? new HttpStatusException(
+                            503, "run " + last.getId() + " cannot be cancelled while its verdict is being published")
+                    : new HttpStatusException(
+                            409,
+                            "run " + last.getId() + " has already "
+                                    + (last.getState().isFinal() ? "finished" : "passed"));
         }
         return getStatus(last.getId());
     }
@@ -116,7 +123,7 @@ public final class TeamRuns {
                 .contains(search.strip().toLowerCase(Locale.ROOT));
     }
 
-    /** {@code runs} are newest first. A pass with a rerun is one that an upgrade has outdated. */
+    /** {@code runs} are newest first. An upgrade has outdated a pass that has a rerun or older rules. */
     static BuildSummary summarizeBuild(List<RunRecord> runs) {
         Outcome outcome = runs.stream()
                 .map(RunRecord::getOutcome)
@@ -126,8 +133,10 @@ public final class TeamRuns {
         boolean hasCertificate = runs.stream()
                 .filter(run -> run.getState() == RunState.FINISHED)
                 .map(run -> Objects.requireNonNull(run.completion()))
-                .anyMatch(
-                        result -> result.outcome() == Outcome.PASS && result.certifying() && result.rerunId() == null);
+                .anyMatch(result -> result.outcome() == Outcome.PASS
+                        && result.certifying()
+                        && result.rerunId() == null
+                        && Objects.equals(result.rulesVersion(), Verdict.RULES_VERSION));
         RunSpec newest = runs.getFirst().spec();
         return new BuildSummary(
                 newest.submission(),

@@ -19,8 +19,12 @@ import java.nio.file.Path;
 
 /** Archives a run's schedule before the run is registered, so that a successor of any version judges against it. */
 public record RunPlans(RunStore store, ArchiveStore archives, ScratchDirectory scratch) {
-    /** The run was queued by a harness version that accepted it, and this version's planner does not. */
+    /** The lab accepted the run, but cannot plan it. */
     public static final class RejectedRunException extends Exception {
+        public RejectedRunException(String message) {
+            super(message);
+        }
+
         RejectedRunException(InvalidInputException cause) {
             super("the lab was upgraded, and no longer accepts this run: " + cause.getMessage(), cause);
         }

@@ -24,7 +24,7 @@ public record RunRecord(
         @Nullable Completion completion,
         @Nullable String rejection,
         boolean rolledBack) {
-    public static final DocumentFormat<RunRecord> FORMAT = new DocumentFormat<>(RunRecord.class, 2, 3);
+    public static final DocumentFormat<RunRecord> FORMAT = new DocumentFormat<>(RunRecord.class, 2, 4);
 
     public static RunRecord createQueued(RunSpec spec) {
         return new RunRecord(spec, null, false, RunArchives.NONE, null, null, false);
@@ -87,14 +87,19 @@ public record RunRecord(
                 : this;
     }
 
-    /** Has no effect on a run in a final state. */
+    /** Returns whether the registry may already hold a verdict that this record lacks. The evidence is recorded just before it. */
+    public boolean isBeingPublished() {
+        return getState() == RunState.RUNNING && archives.evidence() != null;
+    }
+
+    /** Has no effect on a run in a final state, or on one that may have passed. */
     public RunRecord withCancellation() {
-        return getState().isFinal()
+        return getState().isFinal() || isBeingPublished() || getOutcome() == Outcome.PASS
                 ? this
                 : new RunRecord(spec, allocation, true, archives, completion, rejection, rolledBack);
     }
 
-    /** Cancels a run that no agent has received, and frees its allocation. */
+    /** Cancels a run that has no verdict, and frees its allocation. */
     public RunRecord withRejection(String cause) {
         return new RunRecord(spec, null, true, archives, null, cause, rolledBack);
     }

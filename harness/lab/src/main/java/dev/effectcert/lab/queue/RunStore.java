@@ -121,7 +121,7 @@ public final class RunStore {
                 : Optional.of(addRun(run.spec().createRerun()));
     }
 
-    /** Cancels the run and its reruns, as far as they are not in a final state, and returns the last of them. */
+    /** Cancels the run and its reruns, as far as {@link RunRecord#withCancellation} allows, and returns the last of them. */
     public synchronized RunRecord cancelRun(String runId) {
         RunRecord run = updateRun(runId, RunRecord::withCancellation);
         return findRerun(run).map(rerun -> cancelRun(rerun.getId())).orElse(run);
@@ -136,7 +136,8 @@ public final class RunStore {
     public void recordPublication(Verdict verdict) {
         updateRun(
                 verdict.runId(),
-                run -> run.withPublication(Completion.summarizeVerdict(verdict, null, null, List.of())));
+                run -> run.withPublication(
+                        Completion.summarizeVerdict(verdict, verdict.rulesVersion(), null, null, List.of())));
     }
 
     /** Like {@link #updateRun}, but {@code change} also gets a run that does not exist, as empty. */

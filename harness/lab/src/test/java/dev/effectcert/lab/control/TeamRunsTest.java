@@ -2,12 +2,16 @@ package dev.effectcert.lab.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RegistryFixture;
 import dev.effectcert.lab.queue.RunArchives;
 import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Verdict;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +30,18 @@ class TeamRunsTest {
         assertThat(isCertified(createRun(Outcome.PASS, true, "rerun"))).isFalse();
     }
 
+    @Test
+    void shouldNotCertifyBuildForPassThatAnEarlierReleaseStored() {
+        ObjectNode document = Json.decode(
+                RunRecord.FORMAT.encodeValue(CERTIFYING_PASS).getBytes(StandardCharsets.UTF_8), ObjectNode.class);
+        document.put("formatVersion", 3).withObject("completion").remove("rulesVersion");
+        RunRecord stored = RunRecord.FORMAT.decodeValue(document.toString());
+
+        assertThat(stored.getOutcome()).isEqualTo(Outcome.PASS);
+        assertThat(isCertified(stored)).isFalse();
+        assertThat(isCertified(CERTIFYING_PASS, stored)).isTrue();
+    }
+
     private static boolean isCertified(RunRecord... runs) {
         return TeamRuns.summarizeBuild(List.of(runs)).certified();
     }
@@ -35,6 +51,15 @@ class TeamRunsTest {
                 .withAllocation(new Allocation(Instant.EPOCH, List.of(), 1))
                 .withCompletion(
                         new RunArchives.Archive("", 0),
-                        new Completion(Instant.EPOCH, outcome, isCertifying, "", "", null, rerunId, List.of()));
+                        new Completion(
+                                Instant.EPOCH,
+                                outcome,
+                                isCertifying,
+                                "",
+                                "",
+                                null,
+                                rerunId,
+                                List.of(),
+                                Verdict.RULES_VERSION));
     }
 }

@@ -24,6 +24,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The run store, the build store and the quota. */
 class StoresTest extends RegistryFixture {
@@ -187,6 +189,26 @@ class StoresTest extends RegistryFixture {
 
         assertThat(runs.getRun("run").listRequiredArchives()).containsExactly("first");
         assertThat(runs.getRun("run").listPurgedArchives()).containsExactly("reports", "evidence");
+    }
+
+    @Test
+    void shouldRefuseCancellationOnceTheVerdictMayBePublished() {
+        startRun("run", storeBuild("red", "build", 20));
+        runs.updateRun("run", run -> run.withEvidence(new Archive("evidence", 1)));
+        startEpoch();
+
+        assertThat(runs.cancelRun("run").cancelRequested()).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Outcome.class)
+    void shouldAcceptCancellationOfPublishedRunUnlessItPassed(Outcome outcome) {
+        startRun("run", storeBuild("red", "build", 20));
+        Completion completion = new Completion(Instant.now(), outcome, false, "", "", null, null, List.of());
+        runs.updateRun(
+                "run", run -> run.withEvidence(new Archive("evidence", 1)).withPublication(completion));
+
+        assertThat(runs.cancelRun("run").cancelRequested()).isEqualTo(outcome != Outcome.PASS);
     }
 
     private Plan loadPlan(String runId, long seed, Profile profile, boolean isRegistered) throws Exception {

@@ -86,16 +86,16 @@ public record HtmlReport(
                     .renderPage();
         } catch (RuntimeException e) {
             LOG.log(System.Logger.Level.WARNING, "Cannot draw the diagrams and plots of run " + run.runId(), e);
-            return new HtmlReport(
-                            verdict,
-                            run,
-                            commands,
-                            createSections(verdict, List.of()),
-                            JudgedCells.NONE,
-                            null,
-                            signature)
-                    .renderPage();
+            return renderWithoutEvidence(verdict, run, commands, signature);
         }
+    }
+
+    /** Renders a published verdict without histories, diagrams and plots, which needs little memory and time. */
+    public static String renderWithoutEvidence(
+            Verdict verdict, RunDescription run, RunCommands commands, Signature signature) {
+        return new HtmlReport(
+                        verdict, run, commands, createSections(verdict, List.of()), JudgedCells.NONE, null, signature)
+                .renderPage();
     }
 
     public static String renderUnpublished(Verdict verdict, RunDescription run, RunCommands commands) {

@@ -1,0 +1,80 @@
+package dev.effectcert.lab.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.coordinator.CoordinatorContext;
+import dev.effectcert.coordinator.CrashCounter;
+import dev.effectcert.lab.api.RunState;
+import dev.effectcert.lab.queue.Allocation;
+import dev.effectcert.lab.queue.BuildStore;
+import dev.effectcert.lab.queue.RegistryFixture;
+import dev.effectcert.lab.queue.RegistrySession;
+import dev.effectcert.lab.queue.RunSpec;
+import dev.effectcert.lab.queue.RunStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class RunWorkerTest extends RegistryFixture {
+    private RunStore runs;
+    private CoordinatorContext context;
+    private RunWorker worker;
+
+    @BeforeEach
+    void admitRun(@TempDir Path directory) throws Exception {
+        startRegistry(directory);
+        RegistrySession session = openSession();
+        runs = new RunStore(session);
+        context = new CoordinatorContext(
+                vertx, credentials, registry, registry.getLease().epoch(), Duration.ofMinutes(1), null);
+        LabContext lab = new LabContext(
+                null,
+                "",
+                context,
+                session,
+                runs,
+                new BuildStore(session, runs),
+                null,
+                archives,
+                null,
+                null,
+                null,
+                directory);
+        RunSpec spec = createSpec("run", "red", "build", "an archive that the registry lacks");
+        Allocation allocation = new Allocation(Instant.EPOCH, List.of(), 1);
+        runs.addRun(spec);
+        runs.updateRun("run", run -> run.withAllocation(allocation));
+
+        worker = new RunWorker(lab, spec, allocation);
+    }
+
+    @Test
+    void shouldCancelRunWhosePlanEndedThreeCoordinators() {
+        CrashCounter counter = new CrashCounter(context, CrashCounter.Task.PLANNING, "run");
+        for (int crash = 0; crash < CrashCounter.LIMIT; crash++) {
+            assertThat(counter.beginAttempt()).isTrue();
+        }
+
+        worker.finishRun();
+
+        assertThat(runs.getRun("run").getState()).isEqualTo(RunState.CANCELLED);
+        assertThat(runs.getRun("run").rejection()).contains("heap may be too small");
+        assertThat(new CrashCounter(context, CrashCounter.Task.PLANNING, "run", Long.MAX_VALUE).beginAttempt())
+                .as("with a larger heap")
+                .isTrue();
+    }
+
+    @Test
+    void shouldCancelRunWhoseEveryAttemptThrows() {
+        worker.finishRun();
+
+        assertThat(runs.getRun("run").getState()).isEqualTo(RunState.CANCELLED);
+        assertThat(runs.getRun("run").rejection()).contains("5 attempts", "NoSuchElementException");
+    }
+}
