@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,15 @@ final class DiskUsage extends SimpleFileVisitor<Path> {
         return Math.ceilDiv(usage.totalBytes, BYTES_PER_MIB);
     }
 
+    /** Sums the files to which the links {@code descriptors} in /proc lead. */
+    static long measureOpenFilesMib(Collection<Path> descriptors) {
+        return descriptors.stream()
+                        .mapToLong(descriptor -> measureAllocatedBytes(
+                                descriptor, descriptor.toFile().length(), 0))
+                        .sum()
+                / BYTES_PER_MIB;
+    }
+
     @Override
     public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
         return visitFile(directory, attributes);
@@ -62,8 +72,9 @@ final class DiskUsage extends SimpleFileVisitor<Path> {
     @Override
     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
         long size = attributes.size();
-        totalBytes +=
-                Math.max(BLOCK_BYTES, countsHoles || size <= BLOCK_BYTES ? size : measureAllocatedBytes(file, size));
+        totalBytes += Math.max(
+                BLOCK_BYTES,
+                countsHoles || size <= BLOCK_BYTES ? size : measureAllocatedBytes(file, size, AT_SYMLINK_NOFOLLOW));
         return totalBytes > limitBytes ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
     }
 
@@ -78,14 +89,14 @@ final class DiskUsage extends SimpleFileVisitor<Path> {
     }
 
     /** The JDK has no attribute for the allocated blocks. A file that cannot be inspected counts with its {@code size}. */
-    private static long measureAllocatedBytes(Path file, long size) {
+    private static long measureAllocatedBytes(Path file, long size, int flags) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
             Libc.callFunction(
                     "statx",
                     AT_FDCWD,
                     arena.allocateFrom(file.toString()).address(),
-                    AT_SYMLINK_NOFOLLOW,
+                    flags,
                     STATX_BLOCKS,
                     status.address());
             return Math.min(size, status.get(ValueLayout.JAVA_LONG, STX_BLOCKS_OFFSET) * STX_BLOCK_BYTES);

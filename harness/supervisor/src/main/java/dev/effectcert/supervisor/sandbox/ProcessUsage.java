@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -40,6 +44,30 @@ record ProcessUsage(Path procDirectory) {
         return listProcesses()
                 .mapToLong(process -> listNames(process.resolve("fd")).count())
                 .sum();
+    }
+
+    /** Returns one descriptor for each file that is open but deleted. Such a file still occupies the disk. */
+    Collection<Path> listDeletedFiles() {
+        Map<Object, Path> descriptorsByFile = new HashMap<>();
+        listProcesses()
+                .map(process -> process.resolve("fd"))
+                .flatMap(directory -> listNames(directory).map(directory::resolve))
+                .forEach(descriptor ->
+                        findDeletedFile(descriptor).ifPresent(key -> descriptorsByFile.put(key, descriptor)));
+        return descriptorsByFile.values();
+    }
+
+    private static Optional<Object> findDeletedFile(Path descriptor) {
+        try {
+            String target = Files.readSymbolicLink(descriptor).toString();
+            // A memory file has the same suffix.
+            return target.endsWith(" (deleted)") && !target.startsWith("/memfd:")
+                    ? Optional.ofNullable(Files.readAttributes(descriptor, BasicFileAttributes.class)
+                            .fileKey())
+                    : Optional.empty();
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     private Stream<Path> listProcesses() {

@@ -42,7 +42,8 @@ final class ResourceMonitor {
                         "dataMib",
                         limits.dataMib(),
                         LONG_INTERVAL_MS,
-                        () -> DiskUsage.measureMib(paths.listDataDirectories(), limits.dataMib(), false)));
+                        () -> DiskUsage.measureMib(paths.listDataDirectories(), limits.dataMib(), false)
+                                + DiskUsage.measureOpenFilesMib(processes.listDeletedFiles())));
     }
 
     void startPolling(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {

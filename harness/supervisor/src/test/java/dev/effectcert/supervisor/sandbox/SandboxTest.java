@@ -122,6 +122,7 @@ class SandboxTest extends SandboxFixture {
             logMib    ! truncate -s 40M $LOGS/file
             logMib    ! touch $LOGS/{1..8000}
             dataMib   ! head -c 20M /dev/zero | tee $DATA/file >/tmp/file
+            dataMib   ! exec 3>$DATA/file; rm $DATA/file; head -c 40M /dev/zero >&3
             threads   ! for i in {1..35}; do sleep 300 & done
             openFiles ! for i in {1..35}; do exec {descriptor}</dev/null; done
             """)
