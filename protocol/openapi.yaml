@@ -17,7 +17,7 @@ paths:
     post:
       tags: [host]
       operationId: startWorkflow
-      description: Starting a workflowId again, on any host and at any time, changes nothing.
+      description: Starting a workflowId again, on any host and at any time in the run, changes nothing.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
