@@ -10,6 +10,7 @@ import static dev.effectcert.verdict.History.C;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
@@ -17,8 +18,10 @@ import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Guarantee;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -53,10 +56,14 @@ class NoiseInvariantsTest {
         var random = new Random(seed);
         StepScript script = drawStep(random);
         Outcome previous = script.history.judgeRun().outcome();
+        Set<Outcome> permittedBlocks = EnumSet.noneOf(Outcome.class);
         for (int index = 0; index < 5; index++) {
-            addNoise(script, random);
+            permittedBlocks.add(
+                    addNoise(script, random) instanceof AgentStalled ? Outcome.RUNNER_BLOCKED : Outcome.BLOCKED);
             Outcome outcome = script.history.judgeRun().outcome();
-            assertThat(outcome).isIn(previous, Outcome.BLOCKED, Outcome.RUNNER_BLOCKED);
+            if (outcome != previous) {
+                assertThat(outcome).as("the block of a party that made noise").isIn(permittedBlocks);
+            }
             previous = outcome;
         }
     }
@@ -92,19 +99,19 @@ class NoiseInvariantsTest {
         };
     }
 
-    private static void addNoise(StepScript script, Random random) {
+    private static Event addNoise(StepScript script, Random random) {
         long durationMs = drawTimeMs(random);
         long endMs = random.nextInt(-1000, 6000);
         Sender sender = drawSender(random);
         long durationNs = TimeUnit.MILLISECONDS.toNanos(durationMs);
-        script.addEvent(
-                endMs,
-                switch (random.nextInt(7)) {
-                    case 0 -> new AgentStalled(durationNs);
-                    case 1, 2 -> new HostStalled(sender, durationNs);
-                    case 3, 4 -> new StatusDelayed(sender, durationNs);
-                    default -> new ServiceDelayed(sender, "renew", durationNs, durationNs);
-                });
+        Event noise = switch (random.nextInt(7)) {
+            case 0 -> new AgentStalled(durationNs);
+            case 1, 2 -> new HostStalled(sender, durationNs);
+            case 3, 4 -> new StatusDelayed(sender, durationNs);
+            default -> new ServiceDelayed(sender, "renew", durationNs, durationNs);
+        };
+        script.addEvent(endMs, noise);
+        return noise;
     }
 
     private static Sender drawSender(Random random) {
