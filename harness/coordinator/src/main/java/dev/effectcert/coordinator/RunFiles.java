@@ -24,6 +24,14 @@ public interface RunFiles {
     /** Returns the build's directory on {@code agent}, or empty while it is being installed. Called concurrently. */
     Optional<String> installBuild(Address agent);
 
+    /** Called before the engine starts, once the registry knows that the run is assigned. */
+    default void recordStart() throws IOException {}
+
+    /** Returns whether any execution has called {@link #recordStart}, even if the registry has been rolled back since. */
+    default boolean hasStarted() throws IOException {
+        return false;
+    }
+
     /** Called before publication, because a second export of incomplete evidence may differ from the judged one. */
     void saveEvidence(Bundle evidence) throws IOException, InterruptedException;
 

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.witness.WitnessClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ record RunSealer(
         AgentGroup agents,
         WitnessClient witness,
         ProgressReporter reporter) {
-    List<StreamSeal> sealEvidence(PhaseDriver driver) throws InterruptedException {
+    List<StreamSeal> sealEvidence(PhaseDriver driver) throws IOException, InterruptedException {
         Optional<Checkpoint> checkpoint = Checkpoint.loadFrom(context.registry(), run.runId());
         Optional<Progress.Failure> storedAbortCause = checkpoint.map(Checkpoint::abortCause);
         if (storedAbortCause.isPresent()) {
@@ -31,9 +32,14 @@ record RunSealer(
         }
         try {
             if (checkpoint.isEmpty()) {
+                if (files.hasStarted()) {
+                    // The records of two executions under one id would show each step twice.
+                    throw new RunAbortedException("the run had started before the lab was restored from older disks");
+                }
                 assignAgents();
                 new Checkpoint(null).storeIn(context.registry(), context.epoch(), run.runId());
             }
+            files.recordStart();
             return addRecoveredSeals(driver.driveToSeal());
         } catch (RunAbortedException e) {
             return abortRun(e.getFailure());

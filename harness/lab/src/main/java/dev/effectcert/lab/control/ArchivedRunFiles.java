@@ -12,10 +12,11 @@ import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
-import dev.effectcert.lab.queue.Allocation;
+import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
+import dev.effectcert.lab.receipt.ReceiptQuorum;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.transport.Address;
@@ -86,6 +87,16 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
+    public void recordStart() throws IOException {
+        lab.rollbacks().recordStart(spec.runId(), this::mayRespond);
+    }
+
+    @Override
+    public boolean hasStarted() throws IOException {
+        return lab.rollbacks().hasStarted(spec.runId(), this::mayRespond);
+    }
+
+    @Override
     public void saveEvidence(Bundle evidence) throws IOException, InterruptedException {
         if (lab.store().getRun(spec.runId()).getState() != RunState.RUNNING) {
             // Only a new epoch reads the registry again.
@@ -152,15 +163,18 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         client.close();
     }
 
-    /** A node that is down must not delay every run, but the run's own agents may have returned since their last poll. */
     private void confirmReceipts() throws IOException {
-        List<Address> agents = lab.store().getRun(spec.runId()).listShares().stream()
-                .map(Allocation.Share::address)
-                .toList();
-        lab.rollbacks()
-                .confirmRun(
-                        spec.runId(),
-                        node -> agents.contains(node) || lab.nodes().mayRespond(node));
+        new ReceiptQuorum(
+                        lab.config().listReceiptHolders(),
+                        LabConfig.listAddresses(lab.config().coordinators()))
+                .checkNodes(lab.rollbacks().confirmRun(spec.runId(), this::mayRespond));
+    }
+
+    /** A node that is down must not delay every run, but the run's own agents may have returned since their last poll. */
+    private boolean mayRespond(Address node) {
+        return lab.nodes().mayRespond(node)
+                || lab.store().getRun(spec.runId()).listShares().stream()
+                        .anyMatch(share -> share.address().equals(node));
     }
 
     private String storeReports() throws IOException, InterruptedException {

@@ -75,7 +75,10 @@ public final class CoordinatorDaemon {
                     ApiServer api = new ApiServer(vertx, credentials, node.apiAddress(), credentialFiles, lease)) {
                 ReceiptDirectory.addRoutes(server, directory);
                 NodeEndpoints.addRoutes(
-                        server, credentials, () -> checkHealth(lease, disk), meters -> registerMetrics(meters, lease));
+                        server,
+                        credentials,
+                        () -> checkHealth(lease, disk),
+                        meters -> registerMetrics(meters, lease, archives));
                 // Binding the port shows that no other process of this node uses the scratch directory.
                 server.start();
                 ScratchDirectory.deleteIfExists(scratchDirectory);
@@ -97,7 +100,7 @@ public final class CoordinatorDaemon {
         return disk.describeHealth(isHealthy, isHealthy ? role : "registry-unreachable", null);
     }
 
-    private static void registerMetrics(MeterRegistry meters, LeaderElection lease) {
+    private static void registerMetrics(MeterRegistry meters, LeaderElection lease, ArchiveStore archives) {
         createGauge(
                         "effectcert.coordinator.epoch",
                         lease,
@@ -110,7 +113,12 @@ public final class CoordinatorDaemon {
                                 .filter(node -> !node.healthy())
                                 .count())
                 .register(meters);
-        createGauge("effectcert.archives.under.replicated", lease, ActiveLab::countUnderReplicatedArchives)
+        // A value of 0 tells an operator to stop a witness, so a standby must not report it by default.
+        Gauge.builder(
+                        "effectcert.archives.under.replicated",
+                        () -> lease.findActiveLab()
+                                .map(ActiveLab::countUnderReplicatedArchives)
+                                .orElseGet(archives::countUnderReplicated))
                 .register(meters);
         for (RunState state : RunState.values()) {
             createGauge("effectcert.runs", lease, lab -> lab.countRuns(state))
