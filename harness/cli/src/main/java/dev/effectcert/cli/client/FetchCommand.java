@@ -4,6 +4,7 @@ import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.OutputDirectories;
 import dev.effectcert.cli.terminal.RunSummary;
 import dev.effectcert.cli.terminal.TerminalText;
+import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
@@ -70,6 +71,13 @@ public final class FetchCommand extends ClientCommand {
                 + completion.warnings().stream()
                         .map(warning -> "Warning: " + TerminalText.escapeControls(warning) + "\n")
                         .collect(Collectors.joining())
-                + (run.evidencePurged() ? "The evidence and logs have been purged from the lab.\n" : "");
+                + (run.evidencePurged() ? describePurge(directory) : "");
+    }
+
+    /** A purge removes the logs last, and may have failed before. */
+    private static String describePurge(Path directory) {
+        return Files.exists(directory.resolve(RunExecution.LOG_DIRECTORY))
+                ? "The evidence has been purged from the lab, which still holds the logs. Repeat \"lab purge\" to remove those.\n"
+                : "The evidence and logs have been purged from the lab.\n";
     }
 }

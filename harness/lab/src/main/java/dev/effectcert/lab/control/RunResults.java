@@ -97,7 +97,7 @@ public final class RunResults {
             Path archive = scratch.resolve("reports.zip");
             ZipWriter.copyEntries(
                     loadReports(run), name -> !name.startsWith(RunExecution.LOG_DIRECTORY + "/"), archive);
-            Archive reports = new Archive(lab.archives().storeFile(archive), Files.size(archive));
+            Archive reports = new Archive(lab.archives().storeReplacement(archive), Files.size(archive));
             lab.store().updateRun(run.getId(), current -> current.withPurgedLogs(reports));
         }
     }

@@ -89,7 +89,8 @@ record Receipt(Kind kind, RunRecord run) {
                 new RunRecord(
                         base.spec(),
                         run.allocation(),
-                        base.cancelRequested(),
+                        // The lab, not the team, cancelled a run that has a rejection.
+                        run.cancelRequested() || (base.cancelRequested() && base.rejection() == null),
                         base.archives(),
                         restoreCompletion(base, rerunId),
                         null,

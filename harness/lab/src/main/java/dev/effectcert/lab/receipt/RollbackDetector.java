@@ -126,14 +126,17 @@ public final class RollbackDetector implements AutoCloseable {
     /** Writes the lost facts to the registry, returns them, and ends the epoch if there were any. Safe to repeat. */
     public List<LostWrite> acceptRollback() {
         List<LostWrite> lostWrites = listLostWrites();
-        sortLostReceipts().forEach(receipt -> {
-            String rerunId = store.findRun(receipt.run().spec().getRerunId())
-                    .map(RunRecord::getId)
-                    .orElse(null);
-            if (!isKnown(receipt.getName())) {
-                store.restoreRun(receipt.run().getId(), stored -> receipt.restoreRecord(stored, rerunId));
-            }
-        });
+        // A publication undoes the cancellation of a lost submission, and so must precede the team's own.
+        sortLostReceipts()
+                .sorted(Comparator.comparing(receipt -> receipt.kind() == LostWrite.Kind.CANCELLED))
+                .forEach(receipt -> {
+                    String rerunId = store.findRun(receipt.run().spec().getRerunId())
+                            .map(RunRecord::getId)
+                            .orElse(null);
+                    if (!isKnown(receipt.getName())) {
+                        store.restoreRun(receipt.run().getId(), stored -> receipt.restoreRecord(stored, rerunId));
+                    }
+                });
         if (!lostWrites.isEmpty()) {
             LOG.warn("The operator accepted the rollback, and {} receipts were restored", lostWrites.size());
             session.closeSession();

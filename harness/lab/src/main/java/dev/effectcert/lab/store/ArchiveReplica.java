@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
 /** One witness node's copies of the lab's archives: immutable files that are named by their digests. Thread-safe. */
 public final class ArchiveReplica implements AutoCloseable {
     static final String CONTENT_PATH = "/archives/v1/content/";
+    /** The query parameter of an upload that lets a larger archive be deleted, and may therefore use the reserved space. */
+    static final String REPLACEMENT_PARAMETER = "replacement";
+
     /** Returns the byte count of a digest's archive, or -1 if the replica lacks it. */
     static final Endpoint<String, Long> GET_SIZE = new Endpoint<>("/archives/v1/size", String.class, Long.class);
 
@@ -54,9 +58,11 @@ public final class ArchiveReplica implements AutoCloseable {
     private static final long SCRUB_BYTES_PER_SECOND = 5 << 20;
     // Archives share the disk with evidence and the registry, which must not run out first.
     private static final long RESERVED_BYTES = 256 << 20;
+    private static final long RESERVED_BYTES_FOR_REPLACEMENT = 8 << 20;
 
     private final Path directory;
     private final Path uploadDirectory;
+    private final LongSupplier usableBytes;
     private final Set<String> verifiedDigests = ConcurrentHashMap.newKeySet();
     private final String instanceId = UUID.randomUUID().toString();
     private final PeriodicTask scrubber;
@@ -65,6 +71,11 @@ public final class ArchiveReplica implements AutoCloseable {
     record Deletion(String digest, String instanceId) {}
 
     public ArchiveReplica(JsonServer server, Path directory) throws IOException {
+        this(server, directory, directory.toFile()::getUsableSpace);
+    }
+
+    ArchiveReplica(JsonServer server, Path directory, LongSupplier usableBytes) throws IOException {
+        this.usableBytes = usableBytes;
         this.directory = createPrivateDirectory(directory);
         FileSync.syncPath(directory.resolve(".."));
         uploadDirectory = directory.resolve("uploads");
@@ -114,7 +125,10 @@ public final class ArchiveReplica implements AutoCloseable {
         Path file = getFile(digest);
         try (ScratchDirectory scratch = ScratchDirectory.createIn(uploadDirectory)) {
             Path upload = scratch.resolve("archive");
-            call.receiveFile(upload, Math.max(0, directory.toFile().getUsableSpace() - RESERVED_BYTES));
+            long reservedBytes = Boolean.parseBoolean(call.getQueryParameter(REPLACEMENT_PARAMETER))
+                    ? RESERVED_BYTES_FOR_REPLACEMENT
+                    : RESERVED_BYTES;
+            call.receiveFile(upload, Math.max(0, usableBytes.getAsLong() - reservedBytes));
             if (!Sha256.digestFile(upload).equals(digest)) {
                 throw new HttpStatusException(422, "the content does not have the digest " + digest);
             }

@@ -62,9 +62,19 @@ public final class ArchiveStore implements AutoCloseable {
 
     /** Returns the digest of {@code file} once a majority has fsynced it. {@link #repairReplicas} supplies the rest. */
     public String storeFile(Path file) throws IOException, InterruptedException {
+        return storeFile(file, false);
+    }
+
+    /** Like {@link #storeFile}, for an archive that lets a larger one be deleted. A nearly full disk accepts it. */
+    public String storeReplacement(Path file) throws IOException, InterruptedException {
+        return storeFile(file, true);
+    }
+
+    private String storeFile(Path file, boolean isReplacement) throws IOException, InterruptedException {
         String digest = Sha256.digestFile(file);
         // An existing copy proves nothing: it may be corrupt, or renamed without an fsync of its directory.
-        BlockingQueue<Response<Void>> responses = callReplicas(replica -> uploadFile(replica, digest, file));
+        BlockingQueue<Response<Void>> responses =
+                callReplicas(replica -> uploadFile(replica, digest, file, isReplacement));
         List<String> failures = new ArrayList<>();
         for (int storedCount = 0; storedCount <= replicas.size() / 2; ) {
             Response<Void> response = responses.take();
@@ -181,7 +191,7 @@ public final class ArchiveStore implements AutoCloseable {
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
             Path file = scratch.resolve("archive");
             fetchFile(digest, file);
-            VertxRuntime.awaitResult(uploadFile(replica, digest, file));
+            VertxRuntime.awaitResult(uploadFile(replica, digest, file, false));
             LOG.info("Copied archive {} to {}", digest, replica);
         } catch (IOException e) {
             LOG.warn("Cannot copy archive {} to {}: {}", digest, replica, e.getMessage());
@@ -199,19 +209,21 @@ public final class ArchiveStore implements AutoCloseable {
         return client.callEndpointAsync(replica, ArchiveReplica.GET_SIZE, digest, CALL_TIMEOUT);
     }
 
-    private Future<Void> uploadFile(Address replica, String digest, Path file) {
+    private Future<Void> uploadFile(Address replica, String digest, Path file, boolean isReplacement) {
+        String uri =
+                ArchiveReplica.CONTENT_PATH + digest + "?" + ArchiveReplica.REPLACEMENT_PARAMETER + "=" + isReplacement;
         return vertx.fileSystem()
                 .open(file.toString(), new OpenOptions().setWrite(false).setCreate(false))
                 .compose(content -> content.size()
-                        .compose(byteCount -> sendContent(replica, digest, content, byteCount))
+                        .compose(byteCount -> sendContent(replica, uri, content, byteCount))
                         .eventually(content::close));
     }
 
-    private Future<Void> sendContent(Address replica, String digest, AsyncFile content, long byteCount) {
+    private Future<Void> sendContent(Address replica, String uri, AsyncFile content, long byteCount) {
         return client.sendRequest(
                 replica,
                 HttpMethod.PUT,
-                ArchiveReplica.CONTENT_PATH + digest,
+                uri,
                 computeTimeout(byteCount),
                 request -> request.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(byteCount))
                         .send(content.setReadBufferSize(1 << 18))

@@ -29,6 +29,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RollbackDetectorTest extends RegistryFixture {
     private final List<Address> nodes = new ArrayList<>();
@@ -182,6 +184,29 @@ class RollbackDetectorTest extends RegistryFixture {
         assertThat(runs.getRun("run").archives().evidencePurged()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldRestoreOnlyTheTeamsCancellationOfAPublishedRunThatTheBackupLacks(boolean isCancelled)
+            throws IOException {
+        Completion completion = createCompletion(Outcome.FAIL);
+        runs.updateRun("run", run -> run.withPublication(completion));
+        detector.confirmRun("run", _ -> true);
+        if (isCancelled) {
+            runs.cancelRun("run");
+            detector.confirmRun("run", _ -> true);
+        }
+        rollBackTo();
+        startEpoch(nodes);
+
+        detector.acceptRollback();
+
+        assertThat(runs.getRun("run"))
+                .returns(Outcome.FAIL, RunRecord::getOutcome)
+                .returns(isCancelled, RunRecord::cancelRequested);
+        startEpoch(nodes);
+        assertThat(detector.findProblem()).isEmpty();
+    }
+
     /** No node then holds any trace of the verdict. */
     @Test
     void knownIssueRollbackOfEveryNodeGoesUndetected() throws IOException {
@@ -222,8 +247,12 @@ class RollbackDetectorTest extends RegistryFixture {
         detector.confirmRun("run", _ -> true);
     }
 
+    private static Completion createCompletion(Outcome outcome) {
+        return new Completion(Instant.EPOCH, outcome, false, "", "sha256:0", null, null, List.of());
+    }
+
     private void storeCompletion(Outcome outcome) {
-        Completion completion = new Completion(Instant.EPOCH, outcome, false, "", "sha256:0", null, null, List.of());
+        Completion completion = createCompletion(outcome);
         runs.updateRun("run", run -> run.withCompletion(new RunArchives.Archive("reports", 1), completion));
     }
 }

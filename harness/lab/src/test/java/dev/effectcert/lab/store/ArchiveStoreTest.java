@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
-import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonServer;
 import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +33,7 @@ class ArchiveStoreTest {
     private final List<ArchiveReplica> replicas = new ArrayList<>();
     private final List<PortReservation> ports = new ArrayList<>();
     private final Credentials credentials = Credentials.generateRandom();
+    private final AtomicLong usableBytes = new AtomicLong(Long.MAX_VALUE);
     private List<Address> addresses;
     private ArchiveStore store;
     private Path source;
@@ -46,7 +47,8 @@ class ArchiveStoreTest {
             ports.add(PortReservation.reserve());
             servers.add(new JsonServer(
                     vertx, credentials, Address.ofLoopback(ports.getLast().getPort())));
-            replicas.add(new ArchiveReplica(servers.getLast(), directory.resolve("replica-" + index)));
+            replicas.add(
+                    new ArchiveReplica(servers.getLast(), directory.resolve("replica-" + index), usableBytes::get));
         }
         addresses = servers.stream().map(JsonServer::start).toList();
         store = new ArchiveStore(vertx, credentials, addresses);
@@ -147,11 +149,20 @@ class ArchiveStoreTest {
                 Files.delete(getCopy(0, digest));
             }
         }
-        servers.getFirst().getRouter().put().order(-1).handler(call -> call.fail(new HttpStatusException(413, "full")));
+        usableBytes.set(0);
 
         store.repairReplicas(purgedDigests::contains, directory);
 
         assertThat(replicas.getFirst().listDigests()).isEmpty();
+    }
+
+    @Test
+    void shouldAcceptOnlyAReplacementOnNearlyFullDisks() throws Exception {
+        usableBytes.set(240 << 20);
+        assertThatThrownBy(() -> store.storeFile(source)).hasMessageContaining("no majority");
+
+        store.fetchFile(store.storeReplacement(source), directory.resolve("fetched"));
+        assertThat(directory.resolve("fetched")).hasSameBinaryContentAs(source);
     }
 
     @Test
