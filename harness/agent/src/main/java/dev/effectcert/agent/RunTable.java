@@ -77,7 +77,9 @@ final class RunTable implements AutoCloseable {
     void releaseSession(Caller caller) {
         RunEntry entry = entries.computeIfAbsent(caller.runId(), _ -> new RunEntry());
         synchronized (entry) {
-            checkEpoch(entry, caller);
+            if (caller.epoch() != Caller.ANY_EPOCH) {
+                checkEpoch(entry, caller);
+            }
             RunSession session = entry.session;
             entry.closeSession();
             if (session != null) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.agent.api.AgentClient;
+import dev.effectcert.agent.api.AgentEndpoints;
 import dev.effectcert.agent.api.Assignment;
 import dev.effectcert.agent.api.HttpAgentClient;
 import dev.effectcert.agent.api.Progress;
@@ -121,6 +122,16 @@ class AgentServerTest {
         }
         VertxRuntime.awaitResult(vertx.close());
         VertxRuntime.awaitResult(serverVertx.close());
+    }
+
+    @Test
+    void shouldReleaseFinalRunWithoutCheckingOrRaisingItsEpoch() {
+        createClient(5).assignRun(assignment);
+        assertStatus(409, () -> createClient(3).releaseRun());
+
+        createClient(AgentEndpoints.Caller.ANY_EPOCH).releaseRun();
+
+        assertStatus(404, () -> createClient(5).pollProgress(null));
     }
 
     @Test

@@ -44,6 +44,9 @@ public final class AgentEndpoints {
 
     /** The coordinator of {@code epoch} for the run {@code runId}. */
     public record Caller(String runId, long epoch) {
+        /** Releases a run in a final state, whatever epoch the agent has seen: a restore of the registry lowers epochs. */
+        public static final long ANY_EPOCH = Long.MAX_VALUE;
+
         public Caller {
             // The run id names a directory.
             if (!runId.matches("[A-Za-z0-9-]{1,128}")) {
