@@ -19,16 +19,19 @@ public final class TunnelServer {
 
     static final int UNKNOWN_TARGET_STATUS = 422;
 
+    /** Names the version of the frames, because an agent of harness 0.3.0 would take a ping for data. */
+    private static final String PATH_PREFIX = "/tunnels/v2/";
+
     private final Map<String, LinkProxy> proxiesByRunId = new ConcurrentHashMap<>();
 
     /** Adds the routes to {@code server}. */
     public TunnelServer(JsonServer server) {
         server.addRoute(PROBE, this::answerProbe);
         server.getRouter()
-                .connect("/tunnels/:run/services/:name")
+                .connect(PATH_PREFIX + ":run/services/:name")
                 .handler(call -> openTunnel(call, new LinkTarget.Service(call.pathParam("name"))));
         server.getRouter()
-                .connectWithRegex("/tunnels/(?<run>[^/]+)/hosts/(?<host>\\d{1,9})")
+                .connectWithRegex(PATH_PREFIX + "(?<run>[^/]+)/hosts/(?<host>\\d{1,9})")
                 .handler(call -> openTunnel(call, new LinkTarget.Host(Integer.parseInt(call.pathParam("host")))));
     }
 
@@ -43,8 +46,8 @@ public final class TunnelServer {
 
     static String formatPath(String runId, LinkTarget target) {
         return switch (target) {
-            case LinkTarget.Service(String name) -> "/tunnels/" + runId + "/services/" + name;
-            case LinkTarget.Host(int host) -> "/tunnels/" + runId + "/hosts/" + host;
+            case LinkTarget.Service(String name) -> PATH_PREFIX + runId + "/services/" + name;
+            case LinkTarget.Host(int host) -> PATH_PREFIX + runId + "/hosts/" + host;
         };
     }
 

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ final class Tunnels {
     private final Recorder recorder;
     private final Set<Address> monitoredAgents = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private @Nullable Stall lastStall;
+
+    private record Stall(long startNs, long endNs) {}
 
     Tunnels(LinkSettings settings, String runId, JsonClient client, Recorder recorder) {
         this.settings = settings;
@@ -61,6 +65,18 @@ final class Tunnels {
     /** Opens a tunnel to {@code target} as the server of {@code connection}, and retries for the outage timeout. */
     void connectServer(EventLoop eventLoop, Address address, LinkTarget target, Connection connection) {
         new Opening(eventLoop, address, target, connection).startAttempt();
+    }
+
+    /** All tunnels report a stall that they share, so a report that adds little to the last record is dropped. */
+    private synchronized void recordStall(long startNs) {
+        long nowNs = recorder.getTimeNs();
+        long resolutionNs = settings.stallThreshold().toNanos() / TunnelPings.CHECKS_PER_THRESHOLD;
+        if (lastStall == null
+                || startNs < lastStall.startNs() - resolutionNs
+                || nowNs > lastStall.endNs() + resolutionNs) {
+            lastStall = new Stall(startNs, nowNs);
+            recorder.recordEvent(new AgentStalled(nowNs - startNs));
+        }
     }
 
     void recordBrokenTunnel() {
@@ -105,7 +121,11 @@ final class Tunnels {
                     /* isInitiator= */ true,
                     eventLoop,
                     Tunnels.this::recordBrokenTunnel,
-                    connection::attachServer);
+                    tunnel -> {
+                        tunnel.startPings(new TunnelPings(
+                                settings.stallThreshold(), recorder::getTimeNs, Tunnels.this::recordStall));
+                        connection.attachServer(tunnel);
+                    });
         }
 
         private void handleFailure(Throwable failure) {

@@ -1,0 +1,111 @@
+package dev.effectcert.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.plan.Profiles;
+import dev.effectcert.transport.Address;
+import dev.effectcert.transport.VertxRuntime;
+import io.netty.util.NetUtil;
+import io.vertx.core.Vertx;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetSocket;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(90)
+class TunnelDelayTest {
+    /** More than all probes of a test, so the relay can tell which connection is the tunnel. */
+    private static final int MARKER_BYTES = 1 << 20;
+
+    private record RelayedTunnel(NetSocket initiator, NetSocket acceptor) {}
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRecordADelayOfOneDirectionOfOneTunnel(boolean fromHost) throws Exception {
+        Vertx vertx = VertxRuntime.createVertx(1);
+        try (LinkFixture remote = new LinkFixture(Profiles.load("quick"), false);
+                LinkFixture local = new LinkFixture(Profiles.load("quick"), false);
+                ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
+            remote.routes.put(LinkFixture.STORE, new Route.Local(listener.getLocalPort()));
+            remote.startTunnel();
+            CompletableFuture<RelayedTunnel> tunnel = new CompletableFuture<>();
+            local.routes.put(LinkFixture.STORE, new Route.Remote(startRelay(vertx, remote.getTunnelAddress(), tunnel)));
+            try (Socket client = LinkFixture.connectLink(local.proxy.openLinks(0), LinkFixture.SERVICE_PORT);
+                    Socket server = listener.accept()) {
+                Thread.startVirtualThread(new FutureTask<>(() -> {
+                    client.getOutputStream().write(new byte[MARKER_BYTES]);
+                    return true;
+                }));
+                assertThat(server.getInputStream().readNBytes(MARKER_BYTES)).hasSize(MARKER_BYTES);
+
+                NetSocket delayed =
+                        fromHost ? tunnel.get().initiator() : tunnel.get().acceptor();
+                delayed.pause();
+                (fromHost ? client : server).getOutputStream().write(7);
+                long delayNs = local.plan.getStallThreshold().multipliedBy(3).toNanos();
+                await().atMost(Duration.ofSeconds(30))
+                        .untilAsserted(() -> assertThat(local.listEvents(AgentStalled.class))
+                                .anyMatch(stall -> stall.durationNs() >= delayNs));
+
+                delayed.resume();
+                assertThat((fromHost ? server : client).getInputStream().read()).isEqualTo(7);
+            }
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    @Test
+    void shouldReportOnlyTheWaitOfAPingThatNoPauseExplains() {
+        AtomicLong nowNs = new AtomicLong();
+        List<Long> stallStartsNs = new ArrayList<>();
+        TunnelPings pings = new TunnelPings(Duration.ofNanos(100), nowNs::get, stallStartsNs::add);
+        assertThat(pings.checkTunnel(false)).isTrue();
+        nowNs.set(1000);
+        assertThat(pings.checkTunnel(true)).isFalse();
+        nowNs.set(1100);
+        assertThat(pings.checkTunnel(false)).isFalse();
+        assertThat(stallStartsNs).isEmpty();
+
+        nowNs.set(1101);
+        pings.endWait();
+        assertThat(stallStartsNs).containsExactly(975L);
+        assertThat(pings.checkTunnel(false)).isTrue();
+    }
+
+    private static Address startRelay(Vertx vertx, Address target, CompletableFuture<RelayedTunnel> tunnel) {
+        NetClient connector = vertx.createNetClient();
+        return Address.ofLoopback(vertx.createNetServer()
+                .connectHandler(initiator -> {
+                    initiator.pause();
+                    AtomicInteger byteCount = new AtomicInteger();
+                    connector.connect(target.port(), "127.0.0.1").onSuccess(acceptor -> {
+                        acceptor.handler(initiator::write);
+                        initiator
+                                .handler(data -> {
+                                    acceptor.write(data);
+                                    if (byteCount.addAndGet(data.length()) >= MARKER_BYTES) {
+                                        tunnel.complete(new RelayedTunnel(initiator, acceptor));
+                                    }
+                                })
+                                .resume();
+                    });
+                })
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort());
+    }
+}
