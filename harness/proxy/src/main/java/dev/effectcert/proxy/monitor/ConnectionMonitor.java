@@ -5,7 +5,9 @@ import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.framing.Request;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the traffic of one connection into the observations of its {@link LinkMonitor}. Confined to its event loop. */
 final class ConnectionMonitor implements ConnectionObserver {
@@ -18,6 +20,13 @@ final class ConnectionMonitor implements ConnectionObserver {
     private long lastOutgoingNs;
     private long lastIncomingNs;
     private boolean hasUnframedRequest;
+    private @Nullable Long firstRequestNs;
+
+    /** Whether the host sent all of its data at once, as one that opens a connection for each request does. */
+    private boolean hasSingleRequest = true;
+
+    /** Whether the latest incoming data belongs to a reply, and not to a message that the service sent unasked. */
+    private boolean isReplying;
 
     ConnectionMonitor(LinkMonitor host, LinkKind kind) {
         this.host = host;
@@ -32,10 +41,15 @@ final class ConnectionMonitor implements ConnectionObserver {
     public void onData(boolean fromClient, ByteBuf data) {
         if (fromClient != (kind == LinkKind.INCOMING_PEER)) {
             lastOutgoingNs = host.getTimeNs();
+            hasSingleRequest &= firstRequestNs == null || host.isRecent(firstRequestNs);
             host.noteTraffic();
             data.forEachByte(outgoingScanner);
         } else {
             data.forEachByte(incomingScanner);
+            // In an unframed protocol, one-way heartbeats look like a request that has waited for long.
+            isReplying = startTimesNs.isEmpty()
+                    ? isReplying && host.isRecent(lastIncomingNs)
+                    : hasSingleRequest || host.isRecent(lastOutgoingNs);
             lastIncomingNs = host.getTimeNs();
         }
     }
@@ -50,6 +64,7 @@ final class ConnectionMonitor implements ConnectionObserver {
     @Override
     public void onRequestStarted(Request request) {
         startTimesNs.put(request, lastOutgoingNs);
+        firstRequestNs = Objects.requireNonNullElse(firstRequestNs, lastOutgoingNs);
         hasUnframedRequest |= !request.isFramed();
         // A claim link carries no renewal, and its waits are mostly for the locks of racers that the harness holds.
         if (kind != LinkKind.CLAIM) {
@@ -85,7 +100,7 @@ final class ConnectionMonitor implements ConnectionObserver {
         boolean isRequestPending =
                 cause == CloseCause.REFUSED || startTimesNs.keySet().stream().anyMatch(Request::isFramed);
         // A framed protocol announces an orderly end. In any other, it directly follows a final reply.
-        boolean isOrderly = hasUnframedRequest && startTimesNs.isEmpty() && host.isRecent(lastIncomingNs);
+        boolean isOrderly = hasUnframedRequest && startTimesNs.isEmpty() && isReplying && host.isRecent(lastIncomingNs);
         if (isRequestPending || !isOrderly) {
             host.recordClosure(isRequestPending, !isRequestPending && !startTimesNs.isEmpty());
         }

@@ -98,6 +98,35 @@ class LinkMonitorTest {
     }
 
     @Test
+    void shouldRecordASessionThatAServiceClosesAfterAnUnrequestedMessage() {
+        new Link(LinkKind.SERVICE)
+                .sendData(0, true, "open session\n")
+                .sendData(1, false, "ok\n")
+                .sendData(1000, false, "session timed out\n")
+                .closeConnection(1001, CloseCause.SERVER);
+        new Link(LinkKind.SERVICE)
+                .sendData(2000, true, "heartbeat\n")
+                .sendData(2200, true, "heartbeat\n")
+                .sendData(3200, false, "session timed out\n")
+                .closeConnection(3201, CloseCause.SERVER);
+
+        assertThat(recorder.events)
+                .filteredOn(ConnectionClosed.class::isInstance)
+                .containsExactly(new ConnectionClosed(HOST, false, false), new ConnectionClosed(HOST, false, false));
+    }
+
+    @Test
+    void shouldNotRecordTheEndOfAConnectionAfterItsOnlyReplyHoweverLate() {
+        new Link(LinkKind.SERVICE)
+                .sendData(0, true, "poll queue\n")
+                .sendData(5000, false, "none")
+                .sendData(5001, false, "\n")
+                .closeConnection(5002, CloseCause.SERVER);
+
+        assertThat(recorder.events).noneMatch(ConnectionClosed.class::isInstance);
+    }
+
+    @Test
     void shouldRecordNoOtherEndOfAConnection() {
         new Link(LinkKind.SERVICE)
                 .sendData(0, true, "commit 1\n")
