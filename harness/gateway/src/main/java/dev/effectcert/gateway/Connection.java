@@ -1,6 +1,7 @@
 package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.event.DeliveryEvent.AbortedRequest;
+import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.protocol.Limits;
 import io.netty.buffer.ByteBuf;
@@ -37,6 +38,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final EpollSocketChannel channel;
     private final ConnectionLoop loop;
     private final RequestRouter router;
+    private final ReadingPauses pauses;
     private final Deque<Exchange> unanswered = new ArrayDeque<>();
     // Responses that were written after the client's FIN, until its kernel has accepted or refused them.
     private final Deque<Exchange> unconfirmed = new ArrayDeque<>();
@@ -57,6 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.loop = loop;
         this.router = router;
+        pauses = new ReadingPauses(loop.getLateAckThresholdNs(), this::recordPause);
         // Neither the client's FIN nor a failed write may close the socket while it holds unread requests.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.config().setOption(ChannelOption.AUTO_CLOSE, false);
@@ -127,8 +130,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         boolean isClientReading = channel.isWritable() || !isOpen;
-        channel.config()
-                .setAutoRead(!loop.isOverloaded() && isClientReading && unanswered.size() < MAX_PIPELINED_REQUESTS);
+        boolean isBacklogged = !isClientReading || unanswered.size() >= MAX_PIPELINED_REQUESTS;
+        setBacklogged(isBacklogged);
+        channel.config().setAutoRead(!loop.isOverloaded() && !isBacklogged);
+    }
+
+    private void setBacklogged(boolean isBacklogged) {
+        if (isBacklogged || pauses.isPaused()) {
+            pauses.setPaused(isBacklogged, loop.getTimeNs());
+        }
+    }
+
+    /** An attempt is timed from its read, so its wait in the socket needs a record of its own. */
+    private void recordPause(long durationNs) {
+        if (lastPrincipal != null && lastPrincipal.sender().isEngineHost()) {
+            loop.recordEvent(lastPrincipal.tenant().wrapEvent(new ReadingPaused(lastPrincipal.sender(), durationNs)));
+        }
     }
 
     /** Writes the responses that no unanswered request precedes. */
@@ -288,6 +305,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void endInput() {
         isOpen = false;
         isInputClosed = true;
+        setBacklogged(false);
         if (incomplete != null && lastPrincipal != null) {
             loop.recordEvent(incomplete.wrapEvent(new AbortedRequest(lastPrincipal.sender(), incomplete.getPath())));
         }

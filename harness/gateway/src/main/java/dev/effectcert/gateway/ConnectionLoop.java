@@ -61,6 +61,14 @@ final class ConnectionLoop {
         return latenciesNs.getIntervalHistogram();
     }
 
+    long getTimeNs() {
+        return sequencer.getTimeNs();
+    }
+
+    long getLateAckThresholdNs() {
+        return lateAckThresholdNs;
+    }
+
     long getElapsedNs(long timeNs) {
         return sequencer.getTimeNs() - timeNs;
     }

@@ -25,6 +25,12 @@ public sealed interface DeliveryEvent extends Event {
             int step, Sender sender, String logicalId, String deliveryId, String executionId, Refusal refusal)
             implements DeliveryEvent {}
 
+    /**
+     * Pipelined requests may have waited unread on a connection of {@code sender} during the {@code durationNs} before
+     * this record, because too many of its responses were outstanding. A pause that continues is recorded in parts.
+     */
+    record ReadingPaused(Sender sender, long durationNs) implements DeliveryEvent {}
+
     /** A request whose connection ended before its body did. It is no effect and denies nothing. */
     record AbortedRequest(Sender sender, String path) implements DeliveryEvent {}
 

@@ -25,6 +25,9 @@ public sealed interface RunEvent extends Event {
     /** The gateway, the link proxy or its tunnels stalled during the {@code durationNs} before this record. */
     record AgentStalled(long durationNs) implements RunEvent {}
 
+    /** A synchronous write to the disk of the engine's data has waited for the {@code durationNs} before this record. */
+    record DiskStalled(long durationNs) implements RunEvent {}
+
     /** This agent records every {@link HostEvent.ServiceDelayed} of its hosts, so their absence is evidence. */
     record ServiceLatencyMonitored() implements RunEvent {}
 

@@ -8,6 +8,7 @@ import dev.effectcert.verdict.history.StepRecords;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Checks {@code bounded-redelivery}. */
 record BoundedRedeliveryChecker(RunHistory history, EffectCounter effects, List<Finding> quietViolations)
@@ -34,16 +35,20 @@ record BoundedRedeliveryChecker(RunHistory history, EffectCounter effects, List<
 
     /** Noise excuses no late resend, and proves no violation. */
     private Finding describeDoubt(StepRecords step, Finding finding) {
-        boolean needsLabNoise = !new ResendAnalysis(history, step, kind -> kind != Kind.AGENT_STALL)
-                .listFindings()
-                .isEmpty();
+        // A stall of the lab also shows as a silent host or a slow service, so it counts if it suffices or is needed.
+        boolean isLabNoise = !hasFindings(step, kind -> !kind.isNoise() || kind.isLabStall())
+                || hasFindings(step, kind -> !kind.isLabStall());
         return new Finding(
-                needsLabNoise ? Reason.HARNESS_STALLED : Reason.HORIZON_EXCEEDED,
+                isLabNoise ? Reason.HARNESS_STALLED : Reason.HORIZON_EXCEEDED,
                 finding.step(),
                 finding.message()
-                        + (needsLabNoise ? " A stall of the lab's agent" : " A stall of the host or a slow service")
+                        + (isLabNoise ? " A stall of the lab" : " A stall of the host or a slow service")
                         + " may be the cause.",
                 finding.records());
+    }
+
+    private boolean hasFindings(StepRecords step, Predicate<Kind> isExcuse) {
+        return !new ResendAnalysis(history, step, isExcuse).listFindings().isEmpty();
     }
 
     @Override

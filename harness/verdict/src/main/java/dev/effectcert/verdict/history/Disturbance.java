@@ -64,6 +64,7 @@ public record Disturbance(
         LONG_POLL("a long poll whose reply may have been late"),
 
         AGENT_STALL("a stall of the lab's agent of %s"),
+        DISK_STALL("a stall of the lab's disk of %s"),
         HOST_STALL("%s without any traffic from the host"),
         SERVICE_DELAY("%s of waiting for a service"),
         SLOW_CLAIM("a claim that took %s"),
@@ -97,6 +98,10 @@ public record Disturbance(
 
         public boolean delaysStore() {
             return isHold() || isNoise() || this == SERVICE_OUTAGE;
+        }
+
+        public boolean isLabStall() {
+            return this == AGENT_STALL || this == DISK_STALL;
         }
 
         /** Returns whether this kind can only raise doubt, and never explains a repeat. */

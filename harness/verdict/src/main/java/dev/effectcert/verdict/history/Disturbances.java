@@ -3,6 +3,7 @@ package dev.effectcert.verdict.history;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
+import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
@@ -14,6 +15,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
@@ -59,6 +61,17 @@ public final class Disturbances {
             addDisturbance(Disturbance.createMeasured(
                     Kind.AGENT_STALL, null, stall, stall.event().durationNs()));
         }
+        for (Recorded<DiskStalled> stall : log.listEvents(DiskStalled.class)) {
+            addDisturbance(Disturbance.createMeasured(
+                    Kind.DISK_STALL, null, stall, stall.event().durationNs()));
+        }
+        for (Recorded<ReadingPaused> pause : log.listEvents(ReadingPaused.class)) {
+            addDisturbance(Disturbance.createMeasured(
+                    Kind.AGENT_STALL,
+                    pause.event().sender(),
+                    pause,
+                    pause.event().durationNs()));
+        }
     }
 
     /** Streams what affected any incarnation of {@code host}, its {@code agent}, or the services. */
@@ -84,7 +97,8 @@ public final class Disturbances {
 
     public boolean overlapsAgentStall(Disturbance disturbance) {
         return byAgent.getOrDefault(disturbance.agent(), List.of()).stream()
-                .anyMatch(stall -> stall.period().overlapsRange(disturbance.period()));
+                .anyMatch(stall ->
+                        stall.kind() == Kind.AGENT_STALL && stall.period().overlapsRange(disturbance.period()));
     }
 
     /** Streams the periods in which the gateway of {@code agent} is not known to have accepted and read requests. */
@@ -222,6 +236,11 @@ public final class Disturbances {
                 .orElse(TimeRange.INFINITY_NS);
     }
 
+    /** Agent 0 runs the services of the main deployment, and a cell's are on the agent of its hosts. */
+    private static boolean affectsServices(Disturbance disturbance) {
+        return !disturbance.kind().isLabStall() || (disturbance.kind() == Kind.DISK_STALL && disturbance.agent() == 0);
+    }
+
     private void addDisturbance(Disturbance disturbance) {
         if (disturbance.kind() == Kind.EXIT) {
             hostExits.add(disturbance);
@@ -229,7 +248,7 @@ public final class Disturbances {
         Sender sender = disturbance.sender();
         if (sender != null) {
             byHost.computeIfAbsent(sender.host(), _ -> new ArrayList<>()).add(disturbance);
-        } else if (disturbance.kind() != Kind.AGENT_STALL) {
+        } else if (affectsServices(disturbance)) {
             serviceOutages.add(disturbance);
         } else {
             byAgent.computeIfAbsent(disturbance.agent(), _ -> new ArrayList<>()).add(disturbance);

@@ -8,11 +8,13 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.HeldRequestsExcluded;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
@@ -99,6 +101,8 @@ public final class StepHistories {
                                         HostEvent.class,
                                         ClockMarker.class,
                                         AgentStalled.class,
+                                        DiskStalled.class,
+                                        ReadingPaused.class,
                                         ServiceLatencyMonitored.class,
                                         HeldRequestsExcluded.class,
                                         PhaseStarted.class,

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.result;
 
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.WitnessStalled;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
@@ -12,22 +13,30 @@ import java.util.stream.Stream;
 
 /** Finds a stall of the harness that is long enough to expire one of its own waits for the engine. */
 final class HarnessStalls {
+    private record Stall(Recorded<?> record, String action, long durationNs) {}
+
     private HarnessStalls() {}
 
     static Optional<Finding> findLongStall(RunHistory history) {
         long thresholdNs = history.run().profile().windows().barrierTimeout().toNanos();
-        return Stream.concat(
+        return Stream.of(
                         history.log().listEvents(WitnessStalled.class).stream()
-                                .filter(stall -> stall.event().durationNs() >= thresholdNs)
-                                .map(stall -> describeStall(
+                                .map(stall -> new Stall(
                                         stall,
                                         "waited for the witness",
                                         stall.event().durationNs())),
                         history.log().listEvents(AgentStalled.class).stream()
-                                .filter(stall -> stall.event().durationNs() >= thresholdNs)
-                                .map(stall -> describeStall(
-                                        stall, "stalled", stall.event().durationNs())))
-                .findFirst();
+                                .map(stall -> new Stall(
+                                        stall, "stalled", stall.event().durationNs())),
+                        history.log().listEvents(DiskStalled.class).stream()
+                                .map(stall -> new Stall(
+                                        stall,
+                                        "waited for its disk",
+                                        stall.event().durationNs())))
+                .flatMap(stalls -> stalls)
+                .filter(stall -> stall.durationNs() >= thresholdNs)
+                .findFirst()
+                .map(stall -> describeStall(stall.record(), stall.action(), stall.durationNs()));
     }
 
     private static Finding describeStall(Recorded<?> stall, String action, long durationNs) {

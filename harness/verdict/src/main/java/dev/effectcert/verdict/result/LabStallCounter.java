@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.result;
 
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.WitnessStalled;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.history.Recorded;
@@ -24,11 +25,14 @@ public final class LabStallCounter {
 
     public static Verdict.LabStalls countStalls(RunHistory history) {
         List<Stall> merged = new ArrayList<>();
-        Stream.concat(
+        Stream.of(
                         history.log().listEvents(AgentStalled.class).stream()
+                                .map(record -> new Stall(record, record.event().durationNs())),
+                        history.log().listEvents(DiskStalled.class).stream()
                                 .map(record -> new Stall(record, record.event().durationNs())),
                         history.log().listEvents(WitnessStalled.class).stream()
                                 .map(record -> new Stall(record, record.event().durationNs())))
+                .flatMap(stalls -> stalls)
                 .sorted(Comparator.comparingInt(Stall::agent).thenComparingLong(Stall::startNs))
                 .forEachOrdered(stall -> mergeStall(merged, stall));
         LongSummaryStatistics durationsMs = merged.stream()

@@ -17,7 +17,8 @@ public record Match(List<Loss> losses, Optional<Disturbance> labNoise) {
     private static final int MAX_DESCRIBED_LOSSES = 3;
 
     static Match create(List<Ownership> owners, List<Loss> losses, EngineTimeouts timeouts) {
-        Stream<Disturbance> stalls = owners.stream().flatMap(owner -> owner.streamDisturbances(Kind.AGENT_STALL));
+        Stream<Disturbance> stalls =
+                owners.stream().flatMap(owner -> owner.streamDisturbances(Kind.AGENT_STALL, Kind.DISK_STALL));
         Stream<Disturbance> ambiguousHolds =
                 losses.stream().map(Loss::cause).filter(cause -> isAmbiguous(cause, timeouts));
         return new Match(
@@ -27,7 +28,7 @@ public record Match(List<Loss> losses, Optional<Disturbance> labNoise) {
     /** Returns whether the lab delayed something for less than the timeout that would have made it a loss. */
     private static boolean isAmbiguous(Disturbance cause, EngineTimeouts timeouts) {
         return switch (cause.kind()) {
-            case AGENT_STALL -> true;
+            case AGENT_STALL, DISK_STALL -> true;
             case LATE_ACK, WITNESS_PARTITION -> cause.period().getLengthNs() < timeouts.ackNs();
             default -> false;
         };

@@ -1,0 +1,79 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.Requirement.BOUNDED_REDELIVERY;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A stall of the lab's disk and a backlog in the gateway are the lab's noise. */
+class LabStallTest {
+    @Test
+    void shouldChargeALateResendToTheDiskThatDelayedTheService() {
+        var script = History.create()
+                .scriptLoadStep()
+                .sendEffect(A, "first", 0, 9000)
+                .completeWorkflow(100)
+                .delayService(A, "commit", 200, 8900, 8700);
+        script.assertReasons(BOUNDED_REDELIVERY, Reason.HORIZON_EXCEEDED);
+        script.addEvent(8900, new DiskStalled(MILLISECONDS.toNanos(8800)))
+                .assertReasons(BOUNDED_REDELIVERY, Reason.HARNESS_STALLED);
+    }
+
+    @Test
+    void shouldChargeALateResendToTheAgentWhoseStallMadeTheHostLookSilent() {
+        History.create()
+                .scriptLoadStep()
+                .sendEffect(A, "first", 0, 9000)
+                .completeWorkflow(100)
+                .stallHost(A, 200, 8900)
+                .stallAgent(200, 8900)
+                .assertReasons(BOUNDED_REDELIVERY, Reason.HARNESS_STALLED);
+    }
+
+    @Test
+    void shouldNotFailARepeatAfterAStallOfTheDisk() {
+        var script = RepeatScripts.scriptRepeat(3000);
+        script.assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+        script.addEvent(2900, new DiskStalled(MILLISECONDS.toNanos(2880))).assertRepeat(Reason.REPEAT_DURING_LAB_NOISE);
+    }
+
+    @Test
+    void shouldStillFailAConcurrentDuplicateDuringAStallOfTheDisk() {
+        RepeatScripts.scriptRepeat(11)
+                .addEvent(2900, new DiskStalled(MILLISECONDS.toNanos(2890)))
+                .assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldKeepASlowStoreAsAFactDuringAStallOfTheDisk() {
+        RepeatScripts.scriptRepeat(3000)
+                .profileRequests(List.of("renew"), List.of())
+                .delayService(A, "renew", 20, 3100, 3080)
+                .addEvent(3100, new DiskStalled(MILLISECONDS.toNanos(3080)))
+                .assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldChargeAnUnfinishedWorkflowToALongStallOfTheDisk() {
+        var script = History.create().scriptLoadStep().addEvent(30_000, new DiskStalled(MILLISECONDS.toNanos(30_000)));
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
+        script.history.removeEvents(WorkflowCompleted.class, event -> event.workflow() == workflow);
+
+        assertThat(script.history.judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+    }
+
+    @Test
+    void shouldNotFailTheRerunOfAnAttemptThatWaitedUnreadOnItsConnection() {
+        var script = RepeatScripts.scriptStep().sendEffect(A, "first", 1200).sendEffect(A, "second", 1300);
+        script.addEvent(1199, new ReadingPaused(B, MILLISECONDS.toNanos(1190))).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+        script.addEvent(1199, new ReadingPaused(A, MILLISECONDS.toNanos(1190)))
+                .assertRepeat(Reason.REPEAT_DURING_LAB_NOISE);
+    }
+}
