@@ -27,6 +27,9 @@ public final class ProcessGroup implements AutoCloseable {
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
     private static final Duration LOG_DRAIN_TIMEOUT = Duration.ofSeconds(1);
+    /** A quarter of the shortest timeout that a manifest may declare, so that it ends no lease. */
+    private static final Duration FORWARDING_TIMEOUT = Duration.ofMillis(50);
+
     private static final AtomicLong GROUP_COUNT = new AtomicLong();
 
     private final Process leader;
@@ -117,10 +120,14 @@ public final class ProcessGroup implements AutoCloseable {
     }
 
     /** Begins a {@link Termination}, without waiting for the exit. The members may then outlive the leader. */
-    public synchronized void terminate() {
+    public void terminate() {
+        terminate(FORWARDING_TIMEOUT);
+    }
+
+    synchronized void terminate(Duration forwardingTimeout) {
         if (termination == null) {
             knownMembers = findMembers();
-            Termination sequence = new Termination(this::findMembers);
+            Termination sequence = new Termination(this::findMembers, forwardingTimeout);
             sequence.signalNextMembers();
             termination = CompletableFuture.runAsync(sequence::awaitExit, Thread::startVirtualThread);
         }

@@ -30,6 +30,7 @@ record ProcessStat(
         long caughtSignals) {
     static final String EXITED_STATES = "ZX";
     static final String STOPPED_OR_EXITED_STATES = "Tt" + EXITED_STATES;
+    private static final String SHARED_PENDING_FIELD = "ShdPnd:";
 
     static Set<Integer> listPids() {
         return streamIds(new File("/proc")).map(Integer::valueOf).collect(Collectors.toSet());
@@ -58,6 +59,16 @@ record ProcessStat(
         return signal.isInMask(caughtSignals)
                 || readEntries(new File("/proc/" + pid + "/task")).stream()
                         .allMatch(thread -> thread.defersSignal(signal));
+    }
+
+    /** Returns whether {@code signal} was sent to the process, and no thread has taken it yet. */
+    boolean hasPendingSignal(Signal signal) {
+        return readFile(Path.of("/proc/" + pid + "/status"))
+                .orElse("")
+                .lines()
+                .filter(line -> line.startsWith(SHARED_PENDING_FIELD))
+                .anyMatch(line -> signal.isInMask(Long.parseUnsignedLong(
+                        line.substring(SHARED_PENDING_FIELD.length()).strip(), 16)));
     }
 
     boolean hasExited() {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,6 +96,23 @@ class TerminationTest {
             group.terminate();
 
             awaitOutput("ready\ndrained\n");
+        }
+    }
+
+    @Test
+    void shouldSendNoSecondSignalAfterAParentHasForwardedTheFirstAndExited() throws IOException {
+        // The parent exits only after the engine has handled the signal, so a second one cannot merge with it.
+        String forwardAndExit = "kill TERM, $child; select undef, undef, undef, 0.01 until (-s q(output)) > 6; exit";
+        try (ProcessGroup group = startWrapper("exec perl parent.pl '" + forwardAndExit + "'")) {
+            group.terminate(Duration.ofSeconds(30));
+
+            awaitOutput("ready\nTERM\n");
+            await().during(Duration.ofSeconds(1))
+                    .untilAsserted(() ->
+                            assertThat(directory.resolve("output")).content().isEqualTo("ready\nTERM\n"));
+            Files.createFile(directory.resolve("finish"));
+            group.onExit().join();
+            assertThat(directory.resolve("output")).content().isEqualTo("ready\nTERM\ndrained\n");
         }
     }
 
