@@ -63,7 +63,7 @@ public record Fault(
         EXECUTOR,
         /** The named hosts, whatever they are running. */
         HOST_SET,
-        /** All of the engine's services. */
+        /** All of the engine's services. Except under exactly-once, the main deployment's crash only after the load. */
         SERVICES
     }
 }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
@@ -27,6 +28,7 @@ public final class ScheduleBuilder {
     private static final int MAX_HELD_REPLY = 2;
     private static final int MIN_GROUP_HOSTS = 4;
     private static final int SHORT_FAULTS_PER_TIMEOUT = 8;
+    private static final int SERVICE_CRASH_PERCENT = 90;
     private static final List<Fault.Anchor> LOAD_ANCHORS = List.of(
             Fault.Anchor.AFTER_CLAIM,
             Fault.Anchor.EFFECT_STORED,
@@ -71,7 +73,8 @@ public final class ScheduleBuilder {
         return buildSchedule(
                 ScenarioCatalog.listScenarios(manifest, profile.faults().stagedRounds()),
                 (_, _, _) -> PairSchedule.EMPTY,
-                listLoadFaultDurations(manifest.timings()));
+                listLoadFaultDurations(manifest.timings()),
+                profile.findExperiments().isPresent() && !manifest.services().isEmpty());
     }
 
     /** A fault that ended near a timeout would leave it open whether that timeout had expired. */
@@ -86,11 +89,22 @@ public final class ScheduleBuilder {
 
     public Schedule buildSchedule(
             List<Scenario> scenarios, PairPlanner pairPlanner, List<Duration> loadFaultDurations) {
+        return buildSchedule(scenarios, pairPlanner, loadFaultDurations, /* crashesServices= */ false);
+    }
+
+    private Schedule buildSchedule(
+            List<Scenario> scenarios,
+            PairPlanner pairPlanner,
+            List<Duration> loadFaultDurations,
+            boolean crashesServices) {
         addGroups();
         addIdleRaces();
         PairSchedule pairs = pairPlanner.planPairs(groups, draft, random);
         List<PlannedWorkflow> load = addLoad();
-        addLoadFaults(load, loadFaultDurations);
+        int hostFaultCount = addLoadFaults(load, loadFaultDurations);
+        if (crashesServices) {
+            addServiceCrash(load.subList(hostFaultCount, load.size()), Collections.min(loadFaultDurations));
+        }
         return new Schedule(
                 List.copyOf(groups),
                 List.copyOf(races),
@@ -215,7 +229,8 @@ public final class ScheduleBuilder {
         return load;
     }
 
-    private void addLoadFaults(List<PlannedWorkflow> load, List<Duration> durations) {
+    /** Shuffles {@code load}, and returns how many of its first workflows have a fault. */
+    private int addLoadFaults(List<PlannedWorkflow> load, List<Duration> durations) {
         List<FaultTemplate> templates = new ArrayList<>();
         templates.addAll(drawLoadFaults(Fault.Kind.CRASH, profile.faults().loadCrashes()));
         templates.addAll(drawLoadFaults(Fault.Kind.PAUSE, profile.faults().loadPauses()));
@@ -234,6 +249,25 @@ public final class ScheduleBuilder {
                 draft.addFault(id -> template.createFault(id, group, step, List.of(), holdMs));
             }
         }
+        return templates.size();
+    }
+
+    /** No cell stores as many workflows as the load, so the services crash near its end. Their agent has the first group. */
+    private void addServiceCrash(List<PlannedWorkflow> workflowsWithoutFault, Duration downtime) {
+        long targetIndex = (long) profile.workflows() * SERVICE_CRASH_PERCENT / 100;
+        workflowsWithoutFault.stream()
+                .filter(workflow -> workflow.group() == 0)
+                .min(Comparator.comparingLong(workflow -> Math.abs(workflow.index() - targetIndex)))
+                .ifPresent(workflow -> draft.addFault(id -> new Fault(
+                        id,
+                        Fault.Kind.CRASH,
+                        Fault.Anchor.WORKFLOW_STARTED,
+                        Fault.Role.SERVICES,
+                        0,
+                        workflow.firstStep(),
+                        List.of(),
+                        null,
+                        downtime.toMillis())));
     }
 
     /** Cycles through the anchors, so that four faults of a kind cover them all. */

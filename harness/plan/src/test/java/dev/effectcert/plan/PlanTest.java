@@ -153,6 +153,19 @@ class PlanTest {
                 .hasMessageContaining("timings.redeliveryHorizon: must be from 0.2s to 30m, but is 5h");
     }
 
+    @ParameterizedTest
+    @CsvSource({"quick, 0", "thorough, 1", "certification, 1"})
+    void shouldCrashTheServicesOnceMostWorkflowsAreStored(String profile, int expectedCount) {
+        Plan plan = createPlan(1, profile);
+
+        assertThat(plan.getFaults())
+                .filteredOn(fault -> fault.role() == Fault.Role.SERVICES)
+                .hasSize(expectedCount)
+                .allMatch(fault -> fault.group() == 0
+                        && plan.getWorkflowOfStep(fault.step()).index()
+                                > plan.getWorkflows().size() * 0.8);
+    }
+
     @Test
     void shouldRoundTripProfileAndManifestThroughJson() {
         Plan plan = createPlan(1, "quick");

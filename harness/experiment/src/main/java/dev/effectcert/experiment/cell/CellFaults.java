@@ -65,9 +65,7 @@ final class CellFaults {
                         List.of(),
                         null,
                         0),
-                _ -> deployment.getServices().reversed().stream()
-                        .map(service -> AppliedFault.crashProcess(service.getIncarnation()))
-                        .toList());
+                _ -> AppliedFault.crashServices(deployment.getServices()));
     }
 
     /** Blocks until every fault is healed. */

@@ -8,9 +8,11 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.proxy.Flow;
 import dev.effectcert.proxy.HostLinks;
 import dev.effectcert.supervisor.engine.Incarnation;
+import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +43,14 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
         };
     }
 
-    public static AppliedFault crashProcess(Incarnation incarnation) {
+    /** A service may depend on those before it, so it is killed first. */
+    public static List<AppliedFault> crashServices(List<Service> services) {
+        return services.reversed().stream()
+                .map(service -> crashProcess(service.getIncarnation()))
+                .toList();
+    }
+
+    private static AppliedFault crashProcess(Incarnation incarnation) {
         return new AppliedFault(incarnation.killProcess(), () -> {});
     }
 

@@ -6,6 +6,7 @@ import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.supervisor.engine.Service;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,6 +18,9 @@ public record FaultInjector(RunContext context, Deployment deployment, FaultLog 
      * @return empty if the fault was skipped
      */
     public Optional<ActiveFault> injectFault(Fault fault, Breakpoint anchor, Sender executor) {
+        if (fault.role() == Fault.Role.SERVICES) {
+            return crashServices(fault);
+        }
         List<Host> hosts = (fault.role() == Fault.Role.EXECUTOR ? List.of(executor.host()) : fault.hosts())
                 .stream().map(deployment::getHost).toList();
         List<Host> reserved = hosts.stream().filter(Host::tryReserve).toList();
@@ -34,5 +38,23 @@ public record FaultInjector(RunContext context, Deployment deployment, FaultLog 
                 .map(host -> AppliedFault.applyToHost(fault, host, context.plan(), context.gateway()))
                 .toList();
         return Optional.of(new ActiveFault(fault, hosts, appliedFaults, wasSenderWaiting, log, context.tasks()));
+    }
+
+    /** Returns empty if {@code fault} was skipped, or has been applied before. */
+    public Optional<ActiveFault> crashServices(Fault fault) {
+        List<Service> services = deployment.getServices();
+        List<Service> reserved = services.stream().filter(Service::tryReserve).toList();
+        if (services.isEmpty() || reserved.size() < services.size() || !log.recordStart(fault.id(), List.of())) {
+            reserved.forEach(Service::releaseReservation);
+            log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
+            return Optional.empty();
+        }
+        return Optional.of(new ActiveFault(
+                fault,
+                services,
+                AppliedFault.crashServices(services),
+                /* wasAnchorHeld= */ false,
+                log,
+                context.tasks()));
     }
 }

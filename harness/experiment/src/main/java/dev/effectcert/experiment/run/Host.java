@@ -17,13 +17,17 @@ import dev.effectcert.supervisor.engine.Incarnation;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.Deadline;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** One engine host. Its port, links and data directory are kept across restarts. */
 public final class Host extends Supervisor {
+    private static final Duration REMOTE_SERVICE_RETRY_DELAY = Duration.ofSeconds(5);
+
     private final int index;
+    private final boolean hasRemoteServices;
     private final DeploymentContext context;
     private final DeploymentGateway gateway;
     private final Recorder recorder;
@@ -34,6 +38,7 @@ public final class Host extends Supervisor {
     Host(int index, DeploymentContext context, EngineLauncher launcher, HostLinks links, List<Service> services) {
         super(launcher, context.tasks(), context.manifest().host().startTimeout(), services);
         this.index = index;
+        hasRemoteServices = services.size() < context.manifest().services().size();
         this.links = links;
         this.context = context;
         gateway = context.gateway();
@@ -88,6 +93,12 @@ public final class Host extends Supervisor {
         HostSpec spec = context.manifest().host();
         return new EngineCommand(
                 context.namePrefix() + "host-" + index, spec.image(), spec.command(), spec.environment(), variables);
+    }
+
+    /** This agent cannot see whether the services of another are restarting, and a host may exit while they are down. */
+    @Override
+    protected Duration getStartRetryDelay() {
+        return hasRemoteServices ? REMOTE_SERVICE_RETRY_DELAY : super.getStartRetryDelay();
     }
 
     @Override

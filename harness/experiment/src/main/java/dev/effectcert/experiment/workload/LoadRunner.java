@@ -11,6 +11,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
 import dev.effectcert.plan.Race;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ public final class LoadRunner {
     private final RunContext context;
     private final List<Breakpoint> anchors = new ArrayList<>();
     private final List<CompletableFuture<?>> faultTasks = new ArrayList<>();
+    private final List<Fault> deferredFaults = new ArrayList<>();
 
     public LoadRunner(RunComponents components) {
         this.components = components;
@@ -54,8 +56,14 @@ public final class LoadRunner {
         return abandonCause;
     }
 
+    /** Also applies and heals the faults that follow the load, if it has run. */
     public void awaitFaultsHealed() {
         faultTasks.forEach(Waits::awaitResult);
+        if (!components.progress().isWorkSkipped()) {
+            deferredFaults.forEach(fault ->
+                    components.faults().crashServices(fault).ifPresent(applied -> healAfterHold(fault, applied)));
+        }
+        deferredFaults.clear();
     }
 
     private Optional<String> startWorkflows(LoadPacer pacer) {
@@ -115,6 +123,12 @@ public final class LoadRunner {
 
     private void armFaults() {
         for (Fault fault : context.listOwnFaults()) {
+            // Under the other guarantees, an outage would excuse a repeat or a loss of every step in flight.
+            if (fault.role() == Fault.Role.SERVICES
+                    && context.plan().getManifest().guarantee() != Guarantee.EXACTLY_ONCE) {
+                deferredFaults.add(fault);
+                continue;
+            }
 
             Breakpoint anchor = components.breakpoints().addBreakpoint(fault.anchor(), fault.step());
             anchors.add(anchor);
@@ -126,9 +140,11 @@ public final class LoadRunner {
         Optional<ActiveFault> active =
                 anchor.awaitHit().flatMap(executor -> components.faults().injectFault(fault, anchor, executor));
         anchor.releaseRequest();
-        if (active.isPresent()) {
-            Waits.sleepFor(Duration.ofMillis(fault.holdMs()));
-            active.get().healFault();
-        }
+        active.ifPresent(applied -> healAfterHold(fault, applied));
+    }
+
+    private static void healAfterHold(Fault fault, ActiveFault applied) {
+        Waits.sleepFor(Duration.ofMillis(fault.holdMs()));
+        applied.healFault();
     }
 }

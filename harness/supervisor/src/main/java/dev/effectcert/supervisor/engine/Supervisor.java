@@ -49,6 +49,10 @@ public abstract class Supervisor implements AutoCloseable {
 
     protected abstract void onExit(int incarnation, int exitCode, boolean requested);
 
+    protected Duration getStartRetryDelay() {
+        return START_RETRY_DELAY;
+    }
+
     public int getPort() {
         return port.getPort();
     }
@@ -98,7 +102,7 @@ public abstract class Supervisor implements AutoCloseable {
                         "exited with code %d before it was ready, in each of %d attempts"
                                 .formatted(incarnation.awaitExit(), attempt));
             }
-            Waits.sleepFor(START_RETRY_DELAY);
+            Waits.sleepFor(getStartRetryDelay());
             awaitDependencies();
         }
     }
