@@ -63,6 +63,9 @@ engines:
   - {engine: "reference:copied-timer", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/copied-timer.json}
   - {engine: "reference:signal-resumes-running-step", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/signal-resumes-running-step.json}
   - {engine: "reference:effectively-once-forgotten-ticks", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/effectively-once-forgotten-ticks.json}
+  - {engine: "reference:rerun-after-close", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/rerun-after-close.json}
+  - {engine: "reference:effectively-once-stale-start-time", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/effectively-once-stale-start-time.json}
+  - {engine: "reference:effectively-once-recreated-tick", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/effectively-once-recreated-tick.json}
   - {engine: "reference:recovery-without-payload", outcome: blocked, requirement: delivery-works, reason: payload-altered}
   - {engine: "reference:no-delivery", outcome: blocked, requirement: delivery-works, reason: nothing-delivered}
   - {engine: "reference:no-probe", outcome: blocked, requirement: race-proven, reason: claim-not-probed}
@@ -73,6 +76,9 @@ engines:
   - {engine: "reference:derived-execution-id", outcome: blocked, requirement: stable-identity, reason: execution-id-reused}
   - {engine: "reference:unmodified", outcome: pass}
   - {engine: "reference:idempotent-timer-copy", outcome: pass, experiment: experiments/copied-timer.json}
+  - {engine: "reference:effectively-once-rerun-after-close", outcome: pass, experiment: experiments/rerun-after-close.json}
+  - {engine: "reference:effectively-once-reset-start-time", outcome: pass, experiment: experiments/effectively-once-stale-start-time.json}
+  - {engine: "reference:effectively-once-idempotent-tick", outcome: pass, experiment: experiments/effectively-once-recreated-tick.json}
   - {engine: "reference:aggressive-retry", outcome: pass}
   - {engine: "reference:intermittent-gate", outcome: pass}
   - {engine: "reference:commit-wait", outcome: pass, experiment: experiments/read-as-of-local-time.json}

@@ -15,6 +15,7 @@ import dev.effectcert.reference.store.Snapshot;
 import dev.effectcert.reference.store.WorkflowState;
 import dev.effectcert.sdk.EngineHost;
 import dev.effectcert.sdk.Threads;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -120,6 +121,44 @@ final class CapabilityDefects {
                             Thread.startVirtualThread(new WorkflowRun(snapshot, new StepRunner(context))::runSteps));
                 }
             };
+        }
+    }
+
+    /** A recovered tick creates the next tick again. That is safe only under the id that the scheduler gives it. */
+    static final class RecreatedTick extends HonestRunners.SendThenRecord {
+        private final boolean keepsId;
+
+        RecreatedTick(HostContext context, boolean keepsId) {
+            super(context);
+            this.keepsId = keepsId;
+        }
+
+        @Override
+        public void runStep(Snapshot snapshot, int stepIndex) {
+            super.runStep(snapshot, stepIndex);
+            String[] idParts = snapshot.workflow().workflowId().split("#", 2);
+            if (idParts.length == 2 && snapshot.claim().epoch() > 1) {
+                Thread.startVirtualThread(() -> fireNextTick(idParts[0]));
+            }
+        }
+
+        private void fireNextTick(String scheduleId) {
+            context.store()
+                    .readSchedule(scheduleId)
+                    .ifPresent(schedule -> Threads.sleep(Duration.ofSeconds(schedule.periodSeconds())));
+            context.store()
+                    .readSchedule(scheduleId)
+                    .ifPresent(schedule -> schedule.findStepIndex(Instant.now()).ifPresent(tick -> {
+                        Workflow workflow = new Workflow(
+                                scheduleId + "#" + tick,
+                                false,
+                                List.of(schedule.steps().get(tick)));
+                        if (keepsId) {
+                            context.store().createWorkflow(workflow);
+                        } else {
+                            runAndSend(workflow, 0);
+                        }
+                    }));
         }
     }
 

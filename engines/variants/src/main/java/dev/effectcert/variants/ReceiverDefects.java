@@ -5,6 +5,7 @@ import dev.effectcert.protocol.Workflow;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.host.StepRunner;
 import dev.effectcert.reference.store.Delivery;
+import dev.effectcert.reference.store.Snapshot;
 import dev.effectcert.sdk.GatewayException;
 import dev.effectcert.sdk.RetryableStatusException;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
 
-/** Step runners that lose an effect only if the receiver refuses an attempt or closes its connection. */
+/** Step runners that lose or repeat an effect only if the receiver refuses an attempt or closes its connection. */
 final class ReceiverDefects {
     private ReceiverDefects() {}
 
@@ -64,6 +65,26 @@ final class ReceiverDefects {
                 if (hasStatus(e, 503) || hasStatus(e, 429)) {
                     super.sendDelivery(workflow, stepIndex, delivery);
                 }
+            }
+        }
+    }
+
+    /** Assumes that a request whose connection closed was never received, and runs the body again. */
+    static final class RerunAfterClose extends StepRunner {
+        RerunAfterClose(HostContext context) {
+            super(context);
+        }
+
+        @Override
+        public void runStep(Snapshot snapshot, int stepIndex) {
+            Delivery delivery = runBody(snapshot.workflow(), stepIndex);
+            commitDelivery(snapshot.claim(), stepIndex, delivery);
+            try {
+                attemptUntilAnswered(context, createEffect(snapshot.workflow(), stepIndex, delivery));
+            } catch (RetryableStatusException _) {
+                sendDelivery(snapshot.workflow(), stepIndex, delivery);
+            } catch (IOException _) {
+                super.runStep(snapshot, stepIndex);
             }
         }
     }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -27,6 +28,7 @@ import org.rocksdb.RocksIterator;
  */
 public final class VariantStore {
     private static final Duration MARKER_INTERVAL = Duration.ofMillis(100);
+    private static final int RECOVERY_PAGE_SIZE = 200;
     private static final String ROW_PREFIX = "row/";
 
     record Row(String owner, long epoch, boolean completed) {}
@@ -47,6 +49,7 @@ public final class VariantStore {
                 case "volatile-outbox" -> runRecovery(rocks -> deleteChildKeys(rocks, "delivery"));
                 case "expired-outbox" -> expireOutboxAfterOutage();
                 case "purged-completion" -> runRecovery(VariantStore::purgeCompletedWorkflows);
+                case "paged-recovery" -> runRecovery(VariantStore::recoverFirstPage);
                 case "replayed-takeovers" -> runRecovery(VariantStore::replayTakeovers);
                 default -> throw new InvalidInputException("unknown store part \"" + partName + "\"");
             }
@@ -90,14 +93,23 @@ public final class VariantStore {
     /** Kind D: recovery replays each takeover, which reopens its workflow although the successor has completed it. */
     private static void replayTakeovers(RocksDB rocks) throws RocksDBException {
         for (Map.Entry<String, Row> entry : readCompletedRows(rocks).entrySet()) {
-            Row row = entry.getValue();
-            if (row.epoch() > 1) {
-                rocks.put(
-                        (ROW_PREFIX + entry.getKey()).getBytes(UTF_8),
-                        Json.encode(new Row(row.owner(), row.epoch(), false)));
-                deleteDeliveries(rocks, entry.getKey());
+            if (entry.getValue().epoch() > 1) {
+                reopenWorkflow(rocks, entry.getKey(), entry.getValue());
             }
         }
+    }
+
+    /** Recovery reads only one page of the completions, so it takes the later workflows for unfinished. */
+    private static void recoverFirstPage(RocksDB rocks) throws RocksDBException {
+        for (Map.Entry<String, Row> entry : new TreeMap<>(readCompletedRows(rocks))
+                .entrySet().stream().skip(RECOVERY_PAGE_SIZE).toList()) {
+            reopenWorkflow(rocks, entry.getKey(), entry.getValue());
+        }
+    }
+
+    private static void reopenWorkflow(RocksDB rocks, String workflowId, Row row) throws RocksDBException {
+        rocks.put((ROW_PREFIX + workflowId).getBytes(UTF_8), Json.encode(new Row(row.owner(), row.epoch(), false)));
+        deleteDeliveries(rocks, workflowId);
     }
 
     private static Map<String, Row> readCompletedRows(RocksDB rocks) throws RocksDBException {

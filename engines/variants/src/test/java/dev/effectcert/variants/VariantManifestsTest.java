@@ -46,7 +46,7 @@ class VariantManifestsTest {
     void shouldHaveExpectationForEveryVariantThatFitsAShortProfile() throws IOException {
         List<String> expected = new ArrayList<>(List.of("reference"));
         listVariants().stream()
-                .filter(name -> !name.equals("late-redelivery-4m"))
+                .filter(name -> !name.equals("late-redelivery-4m") && !name.endsWith("paged-recovery"))
                 .forEach(name -> expected.add("reference:" + name));
         assertThat(YamlFiles.readTree(Path.of("selftest/expectations.yaml")).findValuesAsText("engine"))
                 .containsExactlyInAnyOrderElementsOf(expected);

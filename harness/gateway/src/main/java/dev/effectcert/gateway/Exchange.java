@@ -114,9 +114,18 @@ final class Exchange implements PendingResponse {
 
     @Override
     public void closeConnection() {
+        closeWithoutResponse(AckOutcome.WITHHELD);
+    }
+
+    @Override
+    public void dropAck() {
+        closeWithoutResponse(AckOutcome.DROPPED);
+    }
+
+    private void closeWithoutResponse(AckOutcome outcome) {
         answerOnce(() -> {
             if (attempt != null) {
-                attempt.recordMissingAck(AckOutcome.WITHHELD);
+                attempt.recordMissingAck(outcome);
             }
             connection.closeOutput();
             setResponse(Unpooled.EMPTY_BUFFER);

@@ -20,6 +20,11 @@ public interface PendingResponse {
     /** Closes the connection without an answer. For an attempt, the gateway records the ack as withheld. */
     void closeConnection();
 
+    /** Like {@link #closeConnection}, but for an attempt whose sender has not waited: the ack is recorded as dropped. */
+    default void dropAck() {
+        throw new UnsupportedOperationException("this response is not to an attempt");
+    }
+
     /** Answers 400 and records an invalid request, which denies a pass. */
     void refuseRequest(String problem);
 }

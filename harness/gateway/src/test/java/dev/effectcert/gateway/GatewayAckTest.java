@@ -258,6 +258,18 @@ class GatewayAckTest extends GatewayFixture {
     }
 
     @Test
+    void shouldKeepTheEffectOfADroppedAck() throws Exception {
+        RawClient client = openClient();
+        client.sendBytes(formatAttempt("held"));
+        heldResponses.take().dropAck();
+
+        assertThat(client.readResponse()).isEmpty();
+        gateway.forceSeal().join();
+        assertThat(listEvents(Attempt.class)).containsExactly(createAttempt("held"));
+        assertThat(listEvents(AckAnomaly.class)).extracting(AckAnomaly::outcome).containsExactly(AckOutcome.DROPPED);
+    }
+
+    @Test
     void shouldRecordHookFailureAndKeepServing() throws IOException {
         openClient().sendBytes(formatAttempt("failing"));
 

@@ -370,6 +370,17 @@ class ExperimentJudgeTest {
     }
 
     @Test
+    void shouldNotPassIfTheEngineStalledBeforeEveryAttemptAtOptionalExperiment() {
+        startSingle().endExperiment().advanceTime(1000);
+        cell.startExperiment(CellScript.createExperiment(ActionKind.HOLD_STEP))
+                .addEvents(new HostStalled(B, STALL_NS))
+                .sendEffect(A, "first")
+                .endExperiment();
+
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_NOT_LANDED);
+    }
+
+    @Test
     void shouldNotPassIfPlannedOptionalExperimentNeverStarted() {
         startSingle().endExperiment();
         cell.addEvents(new ExperimentsPlanned(List.of(CellScript.createExperiment(ActionKind.HOLD_STEP)), false));

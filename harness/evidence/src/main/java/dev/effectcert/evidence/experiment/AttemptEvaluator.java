@@ -142,7 +142,7 @@ final class AttemptEvaluator {
                     WITHHOLD_ACK -> FaultDeclared.class;
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 AttemptRefused.class;
-            case WITHHOLD_ALL_ACKS -> AckAnomaly.class;
+            case DROP_ACK, WITHHOLD_ALL_ACKS -> AckAnomaly.class;
             case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS -> ClocksShifted.class;
             case SUBMIT_AGAIN -> WorkflowSubmitted.class;
             case SEND_SIGNAL -> SignalSent.class;

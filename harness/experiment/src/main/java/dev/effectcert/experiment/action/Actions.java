@@ -46,6 +46,7 @@ public final class Actions {
             case ANSWER_TOO_MANY_REQUESTS -> new RefuseAttempt(context, Refusal.TOO_MANY_REQUESTS);
             case CLOSE_RECEIVER_CONNECTION -> new RefuseAttempt(context, Refusal.CONNECTION_CLOSED);
             case EXHAUST_RETRIES -> new RefuseRetries(context);
+            case DROP_ACK -> new DropAck();
             case WITHHOLD_ACK -> new WithholdAck(context);
             case WITHHOLD_ALL_ACKS -> new WithholdAllAcks(context);
             case SKEW_CLOCK_AHEAD -> new SkewClock(context, 1);

@@ -32,6 +32,10 @@ final class InjectionSequence {
         return planned.stream().skip(started.size()).findFirst().map(Injection::point);
     }
 
+    boolean isNextAction(ActionKind action) {
+        return started.size() < planned.size() && planned.get(started.size()).action() == action;
+    }
+
     /** Returns whether an injection that follows a started one has {@code point}, and {@code sender} has reached no point yet. */
     boolean awaitsSuccessor(Point point, Sender sender) {
         return !started.isEmpty()
@@ -49,10 +53,12 @@ final class InjectionSequence {
         return started.size() - (isApplying() ? 1 : 0);
     }
 
+    /** The sender cannot tell a dropped ack from a refusal by a closed connection. */
     boolean hasRefusedAttempt() {
         return planned.stream()
                 .limit(started.size())
-                .anyMatch(injection -> injection.point().kind() == Point.Kind.ATTEMPT);
+                .anyMatch(injection ->
+                        injection.point().kind() == Point.Kind.ATTEMPT || injection.action() == ActionKind.DROP_ACK);
     }
 
     boolean hasCrashedHost() {

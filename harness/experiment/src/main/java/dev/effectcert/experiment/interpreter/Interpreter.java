@@ -273,7 +273,9 @@ final class Interpreter implements CellListener, MessageInterceptor {
                     !workflow.listHeldGates().isEmpty()));
         }
         // A host can be under one fault only, so a second fault waits for another host, or for the healing.
+        // A slow step is no fault of its host, which may recover a step before it is ready.
         boolean isHostFree = injections.countApplied() == 0
+                || injections.isNextAction(ActionKind.HOLD_STEP)
                 || cell.isHostAvailable(trigger.sender().host());
         return isHostFree && points.stream().anyMatch(this::isAwaited)
                 ? Optional.of(startInjection(trigger))

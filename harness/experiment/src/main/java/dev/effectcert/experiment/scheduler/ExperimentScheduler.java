@@ -197,11 +197,10 @@ public final class ExperimentScheduler implements JobSource {
                 || state.inapplicableAgents.size() >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT) {
             return 1;
         }
-        if (result.status() == Status.LAB_NOISE || result.status() == Status.UNFINISHED || state.isRequired) {
-            return MAX_REQUIRED_ATTEMPTS;
-        }
-        // A pair whose second point does not occur after its first fault would miss it again.
-        return result.status() == Status.POINT_NOT_REACHED ? 1 : MAX_OPTIONAL_ATTEMPTS;
+        boolean isDisturbed = result.status() == Status.LAB_NOISE
+                || result.status() == Status.ENGINE_NOISE
+                || result.status() == Status.UNFINISHED;
+        return isDisturbed || state.isRequired ? MAX_REQUIRED_ATTEMPTS : MAX_OPTIONAL_ATTEMPTS;
     }
 
     private void planFromTrace(Trace trace, int tracingAgent) {

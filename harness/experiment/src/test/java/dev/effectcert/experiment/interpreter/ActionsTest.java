@@ -6,6 +6,7 @@ import static dev.effectcert.experiment.interpreter.InterpreterTest.GATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
@@ -300,6 +301,32 @@ class ActionsTest {
         assertThat(cell.sendRequest(2, "set:done:abc")).isEqualTo(Decision.PASS);
         assertThat(cell.sendRequest(2, "set:lock:abc:x")).isEqualTo(Decision.PASS);
         assertThat(cell.sendRequest(2, "set:lock:a-bc")).isEqualTo(Decision.RESET);
+    }
+
+    @Test
+    void shouldDropOnlyTheFirstAckAndThenAskForTheStatus() {
+        FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.DROP_ACK, Release.AT_ONCE));
+
+        assertThat(cell.storeEffect(1, 0).state).isEqualTo("dropped");
+        assertThat(cell.storeEffect(1, 0).state).isEqualTo("sent");
+        cell.advanceClock(200);
+        assertThat(cell.calls).contains("status");
+    }
+
+    @Test
+    void shouldHoldStepOfHostThatIsNotYetReady() {
+        FakeCell cell = new FakeCell(
+                new Injection(GATE, ActionKind.CRASH_HOST, Release.AT_ONCE),
+                new Injection(GATE, ActionKind.HOLD_STEP, Release.PAST_TIMEOUTS));
+        cell.enterGate(1, 0);
+        cell.advanceClock(1000);
+        cell.unavailableHosts.add(2);
+
+        FakeCell.Response successor = cell.enterGate(2, 0);
+
+        cell.advanceClock(3000);
+        assertThat(successor.state).isEqualTo("held");
+        assertThat(cell.listEvents(ActionApplied.class)).hasSize(2);
     }
 
     @Test

@@ -106,6 +106,11 @@ final class FakeCell implements Cell, Interception {
         }
 
         @Override
+        public void dropAck() {
+            state = "dropped";
+        }
+
+        @Override
         public void refuseRequest(String problem) {
             state = problem;
         }

@@ -158,9 +158,9 @@ class ExperimentSchedulerTest {
     @CsvSource({
         "LANDED, 1, 1",
         "INAPPLICABLE, 2, 2",
-        "POINT_NOT_REACHED, 6, 1",
+        "POINT_NOT_REACHED, 6, 2",
         "LAB_NOISE, 6, 6",
-        "ENGINE_NOISE, 6, 2",
+        "ENGINE_NOISE, 6, 6",
         "ACTION_NOT_APPLIED, 6, 2"
     })
     void shouldRetryByStatus(Status status, long requiredAttemptCount, long optionalAttemptCount) {
@@ -285,7 +285,7 @@ class ExperimentSchedulerTest {
                         .exchangeJobs(new JobSource.Request(1, late.sequence++, List.of(), traceCount))
                         .jobs());
         IntStream.range(0, 5000).forEach(_ -> late.advanceAgent(0, List.of()));
-        assertThat(late.listAttempts(0)).containsOnlyOnce(experiment);
+        assertThat(Collections.frequency(late.listAttempts(0), experiment)).isEqualTo(2);
 
         assertThat(Collections.frequency(late.finishRun(0, 1), experiment)).isEqualTo(6);
     }

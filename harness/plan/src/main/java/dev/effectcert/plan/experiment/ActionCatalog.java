@@ -54,7 +54,7 @@ final class ActionCatalog {
             case DROP_NEXT_REQUESTS, RESTART_OTHER_HOST, HOLD_STEP -> kind == Kind.GATE;
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 kind == Kind.ATTEMPT;
-            case WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> kind == Kind.EFFECT;
+            case DROP_ACK, WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> kind == Kind.EFFECT;
             // ClockExperiments lists these, since they share a cell and may not join other faults.
             case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS -> false;
             case FAIL_BODY -> hasRetries && kind == Kind.GATE;

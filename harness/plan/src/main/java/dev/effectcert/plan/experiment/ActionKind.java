@@ -27,6 +27,7 @@ public enum ActionKind {
     ANSWER_TOO_MANY_REQUESTS("answer 429"),
     CLOSE_RECEIVER_CONNECTION("close the connection without applying the effect"),
     EXHAUST_RETRIES("answer 503 until the retries run out"),
+    DROP_ACK("close the connection in place of the ack"),
     WITHHOLD_ACK("withhold the ack"),
     WITHHOLD_ALL_ACKS("withhold every ack until the retries run out"),
     SKEW_CLOCK_AHEAD("set the host's wall clock ahead"),

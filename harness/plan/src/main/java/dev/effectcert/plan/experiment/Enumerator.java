@@ -48,7 +48,7 @@ public final class Enumerator {
         if (trace.base().equals(createExperiment(TWO_STEPS))) {
             experiments.addAll(listUntracedExperiments(manifest));
         }
-        listSingles(manifest, trace).stream()
+        streamFixedExperiments(manifest, trace)
                 .filter(experiment -> isRequired(experiment, trace))
                 .forEach(experiments::add);
         return experiments;
@@ -64,18 +64,23 @@ public final class Enumerator {
         }
         return Stream.of(
                         ClockExperiments.listExperiments(manifest, trace).stream(),
-                        new FaultSequences(manifest).listExperiments(trace).stream(),
                         new PairSampler(new ActionCatalog(manifest), seed, pairsPerFault).samplePairs(trace).stream(),
-                        listSingles(manifest, trace).stream().filter(experiment -> !isRequired(experiment, trace)))
+                        streamFixedExperiments(manifest, trace).filter(experiment -> !isRequired(experiment, trace)))
                 .flatMap(experiments -> experiments)
                 .toList();
     }
 
-    /** Other workflows can change an engine's statements. */
-    private static boolean isRequired(Experiment single, Trace trace) {
-        Point point = single.injections().getFirst().point();
-        return trace.isDeterministic(point)
-                && !(point.kind().isMessage() && single.precondition() == Precondition.SECOND_WORKFLOW);
+    private static Stream<Experiment> streamFixedExperiments(Manifest manifest, Trace trace) {
+        return Stream.concat(
+                listSingles(manifest, trace).stream(), new FaultSequences(manifest).listExperiments(trace).stream());
+    }
+
+    /** A correct engine need not reach a point that follows a fault. Other workflows can change an engine's statements. */
+    private static boolean isRequired(Experiment experiment, Trace trace) {
+        Point point = experiment.injections().getFirst().point();
+        return experiment.injections().size() == 1
+                && trace.isDeterministic(point)
+                && !(point.kind().isMessage() && experiment.precondition() == Precondition.SECOND_WORKFLOW);
     }
 
     private static List<Experiment> listSingles(Manifest manifest, Trace trace) {

@@ -42,6 +42,7 @@ final class FaultSequences {
                         streamLaterTakeovers(trace),
                         streamLongFaults(trace),
                         streamRepeatedCrashes(),
+                        streamSlowRecoveries(),
                         streamRestarts(),
                         streamFaultsDuringRetries(),
                         streamRequestsDuringOutages(),
@@ -140,6 +141,12 @@ final class FaultSequences {
     private static Stream<List<Injection>> streamRepeatedCrashes() {
         return Stream.of(SECOND_GATE, SECOND_EFFECT)
                 .map(point -> Collections.nCopies(3, new Injection(point, ActionKind.CRASH_HOST, AT_ONCE)));
+    }
+
+    /** A recovered step may keep stale state, such as a start time before that of its new host, which a later scan acts on. */
+    private static Stream<List<Injection>> streamSlowRecoveries() {
+        return Stream.of(ActionKind.CRASH_HOST, ActionKind.CRASH_ALL_HOSTS)
+                .map(crash -> List.of(new Injection(FIRST_GATE, crash, AT_ONCE), SLOW_FIRST_STEP));
     }
 
     /** Start-up and shutdown code may touch work that is finished or another host's, and may run on all hosts at once. */

@@ -95,7 +95,7 @@ class EnumeratorTest {
                 .flatMap(Experiment::injections)
                 .filteredOn(injection -> injection.action() == ActionKind.PAUSE_HOST)
                 .map(Injection::release)
-                .containsOnly(Release.PAST_TIMEOUTS);
+                .containsOnly(Release.PAST_TIMEOUTS, Release.RECOVERY_DEADLINE);
     }
 
     @Test
@@ -199,6 +199,28 @@ class EnumeratorTest {
                     .map(Experiment::injections)
                     .contains(expectedPair);
         }
+    }
+
+    @Test
+    void shouldKeepStepRunningOnAHostThatStartedAfterIt() {
+        Point gate = Point.atStep(Point.Kind.GATE, 0);
+
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0))
+                .map(Experiment::injections)
+                .contains(List.of(
+                        new Injection(gate, ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE),
+                        new Injection(gate, ActionKind.HOLD_STEP, Release.COMPLETION)));
+    }
+
+    @Test
+    void shouldRequireEverySingleFaultAtADeterministicPoint() {
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0))
+                .filteredOn(experiment -> experiment.injections().size() == 1
+                        && experiment.findClockAction().isEmpty())
+                .allMatch(experiment -> experiment.precondition() == Precondition.SECOND_WORKFLOW);
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
+                .map(Experiment::injections)
+                .contains(List.of(new Injection(Point.COMPLETION, ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE)));
     }
 
     @Test

@@ -94,7 +94,7 @@ final class CoverageChecker {
             checkFilter(results).ifPresent(findings);
         }
         for (ExperimentResult result : results) {
-            // The engine need not reach the points of an optional experiment, but the lab must not prevent it.
+            // The engine need not reach the points of an optional experiment, but noise must not prevent it.
             if (result.isRequired() ? !result.isCovered() : result.lacksUndisturbedAttempt()) {
                 findings.accept(describeMiss(result, stop).withExperiment(result.id()));
             }

@@ -55,8 +55,13 @@ public record ExperimentResult(
         return attempts.stream().anyMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED);
     }
 
+    /** The library that shifts clocks can itself make a correct engine stall. */
     boolean lacksUndisturbedAttempt() {
-        return attempts.stream().allMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LAB_NOISE);
+        return attempts.stream()
+                .map(entry -> entry.attempt().status())
+                .allMatch(status -> status == ExperimentAttempt.Status.LAB_NOISE
+                        || (status == ExperimentAttempt.Status.ENGINE_NOISE
+                                && experiment.findClockAction().isEmpty()));
     }
 
     /** Returns whether an attempt landed, or enough attempts showed that the action has nothing to act on. */

@@ -1,0 +1,12 @@
+# A recovered tick creates the next tick again, under the same id.
+name: effectively-once-idempotent-tick
+guarantee: effectively-once
+files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
+capabilities: [schedules]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    idempotent-tick]
+  executors: 16
+services:
+  - {name: store, command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@store.args"], claimLink: true}

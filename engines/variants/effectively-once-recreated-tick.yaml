@@ -1,0 +1,12 @@
+# A recovered tick creates the next tick a second time.
+name: effectively-once-recreated-tick
+guarantee: effectively-once
+files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
+capabilities: [schedules]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    recreated-tick]
+  executors: 16
+services:
+  - {name: store, command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@store.args"], claimLink: true}

@@ -1,0 +1,12 @@
+# A scan reruns a step that is older than its host, and a takeover keeps the old start time.
+name: effectively-once-stale-start-time
+guarantee: effectively-once
+files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
+capabilities: [parallel-branches]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    stale-start-time]
+  executors: 16
+services:
+  - {name: store, command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@store.args"], claimLink: true}
