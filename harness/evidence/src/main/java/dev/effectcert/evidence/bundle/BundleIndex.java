@@ -29,11 +29,16 @@ record BundleIndex(
         @Nullable String scheduleDigest,
         List<StreamSeal> seals,
         List<StreamSeal> exported) {
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
     static final int RECORD_VERSION = 2;
     static final String SCHEDULE_FILE = "schedule.json";
     static final String INDEX_FILE = "seals.json";
     static final String RUN_FILE = "run.json";
+
+    /** A run that spans an upgrade is exported again, and must keep the evidence digest that its verdict names. */
+    static int selectFormatVersion(String harnessVersion) {
+        return harnessVersion.matches("0\\.[123]\\..*") ? 3 : FORMAT_VERSION;
+    }
 
     static String getFileName(StreamId stream) {
         return stream + ".stream";

@@ -118,7 +118,7 @@ public final class BundleWriter {
 
     private BundleIndex createIndex(List<StreamSeal> seals, List<StreamSeal> exported) {
         return new BundleIndex(
-                BundleIndex.FORMAT_VERSION,
+                BundleIndex.selectFormatVersion(run.harnessVersion()),
                 BundleIndex.RECORD_VERSION,
                 Sha256.digestBytes(Json.encode(run)),
                 Sha256.digestBytes(scheduleJson),
