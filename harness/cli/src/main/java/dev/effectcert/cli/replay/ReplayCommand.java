@@ -1,5 +1,6 @@
 package dev.effectcert.cli.replay;
 
+import dev.effectcert.cli.EngineLocator;
 import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.OutputDirectories;
 import dev.effectcert.cli.local.LocalRun;
@@ -8,8 +9,10 @@ import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunIds;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.lab.archive.BuildDigest;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
@@ -60,6 +63,7 @@ public final class ReplayCommand implements Callable<Integer> {
     Path outputDirectory = OutputDirectories.DEFAULT_PARENT.resolve("replay-" + RunIds.generateId());
 
     private final List<Verdict> verdicts = new ArrayList<>();
+    private boolean isSameBuild;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -77,6 +81,9 @@ public final class ReplayCommand implements Callable<Integer> {
             return ExitCodes.BLOCKED;
         }
 
+        Path manifestFile = EngineLocator.locateManifest(engine);
+        isSameBuild = BuildDigest.matchesDigest(
+                manifestFile, Manifests.load(manifestFile).files(), run.buildDigest());
         if (replayUntilFailure(engine, selection.experiments(), stored)) {
             return ExitCodes.FAIL;
         }
@@ -87,7 +94,7 @@ public final class ReplayCommand implements Callable<Integer> {
         // With another build, the violation of another experiment could be a defect that was not meant to be fixed.
         if (exitCode == ExitCodes.RUNNER_BLOCKED
                 || originalFindings.stream().noneMatch(ReplayWindow::isAgainstEngine)
-                || !verdicts.getLast().buildDigest().equals(run.buildDigest())) {
+                || !isSameBuild) {
             return exitCode;
         }
         boolean isViolation = finding != null && finding.reason().getStatus() == Status.UNMET;
@@ -114,7 +121,7 @@ public final class ReplayCommand implements Callable<Integer> {
             Profile profile = run.profile().withQuietFloor(ReplayWindow.computeQuietFloor(stored, experiment));
             RunResult result = new ExperimentReplay(engine, profile, run.seed()).runExperiment(experiment, directory);
             verdicts.add(result.verdict());
-            printText(ReplaySummary.formatSummary(result, run.buildDigest(), directory));
+            printText(ReplaySummary.formatSummary(result, isSameBuild, directory));
             if (result.verdict().outcome() == Outcome.FAIL) {
                 return true;
             }

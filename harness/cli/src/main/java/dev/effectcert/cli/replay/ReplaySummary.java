@@ -22,7 +22,7 @@ import java.util.Optional;
 final class ReplaySummary {
     private ReplaySummary() {}
 
-    static String formatSummary(RunResult result, String originalBuildDigest, Path outputDirectory) throws IOException {
+    static String formatSummary(RunResult result, boolean isSameBuild, Path outputDirectory) throws IOException {
         Verdict verdict = result.verdict();
         StringBuilder text = new StringBuilder(result.describeVerdict()).append('\n');
         Optional<Finding> finding = verdict.requirements().stream()
@@ -34,7 +34,6 @@ final class ReplaySummary {
                     FindingHistory.loadHistory(evidence, CellEvidence.readCells(evidence), finding.get());
             text.append(history.formatSummary().indent(2));
         }
-        boolean isSameBuild = verdict.buildDigest().equals(originalBuildDigest);
         if (!isSameBuild && verdict.getResult(Requirement.SINGLE_EFFECT).reason() == Reason.EXPERIMENT_NOT_LANDED) {
             text.append(
                     "The fault was not injected into this build, so the replay neither confirms nor refutes a fix. A fix often removes the request at which the fault was injected: confirm it with run --profile thorough.\n");

@@ -25,6 +25,10 @@ public final class BuildDigest {
         return computeDigest(contents, contents.listExecutables());
     }
 
+    public static boolean matchesDigest(Path manifestFile, List<String> entries, String digest) throws IOException {
+        return matchesDigest(BuildScanner.scanBuild(manifestFile, entries, BuildScanner.Source.LOCAL), digest);
+    }
+
     /** Also accepts the digest without executable bits, under which releases before 0.4.0 stored a build. */
     public static boolean matchesDigest(BuildContents contents, String digest) throws IOException {
         return computeDigest(contents).equals(digest)
