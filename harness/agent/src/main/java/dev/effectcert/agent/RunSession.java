@@ -25,6 +25,7 @@ import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.supervisor.engine.DiskProbe;
 import dev.effectcert.supervisor.engine.EngineStartException;
 import dev.effectcert.supervisor.engine.EventLoopProbe;
 import dev.effectcert.supervisor.engine.RunDirectory;
@@ -131,6 +132,7 @@ final class RunSession implements AutoCloseable {
                         ((VertxInternal) vertx).nettyEventLoopGroup().spliterator(), false)
                 .toList();
         tasks.startTask(() -> EventLoopProbe.recordStalls(eventLoops, plan.getStallThreshold(), gateway.getRecorder()));
+        tasks.startTask(() -> DiskProbe.recordStalls(runDirectory, plan.getStallThreshold(), gateway.getRecorder()));
     }
 
     Assignment getAssignment() {
