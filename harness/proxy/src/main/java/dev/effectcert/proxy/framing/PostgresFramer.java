@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Sync or a Flush. Its shape is that of its last statement.
  */
 final class PostgresFramer implements Framer {
-    private static final int MAX_STATEMENT_BYTES = 2048;
+    private static final int MAX_STATEMENT_BYTES = 16 * 1024;
     private static final int MAX_NAMES_BYTES = 256;
     private static final byte[] STARTUP = "startup".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] END_OF_COPY = "end of COPY".getBytes(StandardCharsets.US_ASCII);

@@ -26,6 +26,9 @@ final class Shapes {
     private static final Pattern UNPRINTABLE = Pattern.compile("[^!-~]+");
     private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'?");
 
+    /** Half of what the framers keep of a statement, whose end moves with the lengths of its literals. */
+    private static final int MAX_SQL_SHAPE_LENGTH = 8 << 10;
+
     private static final int MAX_CACHED_COUNT = 1024;
     private static final int MAX_CACHED_LENGTH = 16 << 10;
     /** Idle cells repeat a few long statements, and matching each one again would saturate the proxy's thread. */
@@ -44,9 +47,10 @@ final class Shapes {
     }
 
     private static String removeSqlValues(String statement) {
-        return statement.isBlank()
+        String shape = statement.isBlank()
                 ? "empty statement"
                 : removeIds(STRING_LITERAL.matcher(statement).replaceAll("?"));
+        return shape.substring(0, Math.min(shape.length(), MAX_SQL_SHAPE_LENGTH));
     }
 
     /** Replaces each number, hexadecimal or base64url id, payload, word with a digit, or list of those with one question mark. */

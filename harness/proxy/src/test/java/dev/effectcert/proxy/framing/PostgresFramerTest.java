@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresFramerTest extends FramerFixture {
     @BeforeEach
@@ -120,6 +122,20 @@ class PostgresFramerTest extends FramerFixture {
         sendFromClient(createMessages("S"), createFlushedStatement("SELECT d"));
         sendFromServer(createReady('I'));
         assertThat(listPendingShapes()).containsExactly("SELECT d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 600})
+    void shouldGiveALongStatementOneShapeWhateverTheLengthsOfItsLiterals(int columnCount) {
+        String columns = "jobs.step_index AS jobs_step_index, ".repeat(columnCount);
+        for (int id : List.of(7, 1234)) {
+            sendFromClient(createMessage(
+                    'Q', "UPDATE jobs SET done = true WHERE id = " + id + " RETURNING " + columns + "id\0"));
+        }
+
+        assertThat(listPendingShapes())
+                .hasSize(2)
+                .containsOnly(listPendingShapes().getFirst());
     }
 
     @Test
