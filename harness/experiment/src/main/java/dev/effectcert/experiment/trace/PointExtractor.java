@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -56,10 +57,14 @@ public final class PointExtractor {
                 .filter(point -> point.kind() == Point.Kind.REQUEST && point.filter() == Point.Filter.NAMES_WORKFLOW)
                 .map(Point::shape)
                 .collect(Collectors.toSet());
+        Set<String> firstUseShapes = FirstUseRequests.findShapes(runs);
+        firstUseShapes.removeIf(idleTraffic::isIdleShape);
+        Predicate<Point> isPeriodic = point -> !namingShapes.contains(point.shape())
+                && !pointsOutsideGates.stream()
+                        .allMatch(others -> others.stream().anyMatch(point::matchesEvent));
         return points.stream()
-                .filter(point -> point.kind().isMessage() && !namingShapes.contains(point.shape()))
-                .filter(point -> !pointsOutsideGates.stream()
-                        .allMatch(others -> others.stream().anyMatch(point::matchesEvent)))
+                .filter(point -> point.kind().isMessage())
+                .filter(isPeriodic.or(point -> firstUseShapes.contains(point.shape())))
                 .toList();
     }
 

@@ -31,13 +31,14 @@ class PointExtractorTest {
         final List<Observation> observations = new ArrayList<>();
         int effectCount;
         int faultCount;
+        long connectionId;
         boolean isAtGate;
 
         /** The first word of {@code request} is its shape. */
         Run addExchange(long transaction, String request, Outcome outcome) {
             String shape = request.split(" ", 2)[0];
-            addMessage(createMessage(transaction, Message.Kind.REQUEST, shape, Outcome.UNKNOWN, request));
-            addMessage(createMessage(transaction, Message.Kind.REPLY, shape, outcome, ""));
+            addMessage(createMessage(connectionId, transaction, Message.Kind.REQUEST, shape, Outcome.UNKNOWN, request));
+            addMessage(createMessage(connectionId, transaction, Message.Kind.REPLY, shape, outcome, ""));
             return this;
         }
 
@@ -49,8 +50,8 @@ class PointExtractorTest {
 
     PointExtractorTest() {
         for (String shape : List.of("poll", "commit")) {
-            idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, shape, Outcome.UNKNOWN, ""));
-            idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REPLY, shape, Outcome.NONE, ""));
+            idleTraffic.addIdleMessage(createMessage(0, 0, Message.Kind.REQUEST, shape, Outcome.UNKNOWN, ""));
+            idleTraffic.addIdleMessage(createMessage(0, 0, Message.Kind.REPLY, shape, Outcome.NONE, ""));
         }
     }
 
@@ -163,6 +164,24 @@ class PointExtractorTest {
     }
 
     @Test
+    void shouldNotRequireRequestThatEachConnectionSentOnlyOnce() {
+        Run[] runs = {new Run(), new Run(), new Run()};
+        for (int index = 0; index < runs.length; index++) {
+            runs[index].connectionId = index;
+            runs[index]
+                    .addExchange(1, "prepare claim", Outcome.NONE)
+                    .addExchange(2, "execute owner-" + index, Outcome.ROWS)
+                    .addExchange(3, "notify", Outcome.NONE)
+                    .addExchange(4, "notify", Outcome.NONE);
+        }
+
+        Trace trace = extractTrace(BASE, runs);
+
+        assertThat(trace.points()).map(Point::shape).contains("prepare", "execute", "notify");
+        assertThat(trace.backgroundPoints()).map(Point::shape).containsExactly("prepare", "prepare");
+    }
+
+    @Test
     void shouldIgnoreHeartbeatThatFallsBetweenRefusalAndRetry() {
         Experiment refusal = BASE.withInjections(List.of(
                 new Injection(Point.atStep(Point.Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE)));
@@ -198,7 +217,8 @@ class PointExtractorTest {
     }
 
     private static Message createMessage(
-            long transaction, Message.Kind kind, String shape, Outcome outcome, String content) {
-        return new Message(0, 0, "store", 0, 0, transaction, Protocol.RESP, kind, shape, outcome, 0, false, content);
+            long connectionId, long transaction, Message.Kind kind, String shape, Outcome outcome, String content) {
+        return new Message(
+                0, 0, "store", connectionId, 0, transaction, Protocol.RESP, kind, shape, outcome, 0, false, content);
     }
 }
