@@ -4,6 +4,7 @@ import static dev.effectcert.experiment.interpreter.InterpreterTest.CLAIM;
 import static dev.effectcert.experiment.interpreter.InterpreterTest.EFFECT;
 import static dev.effectcert.experiment.interpreter.InterpreterTest.GATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
@@ -327,6 +328,19 @@ class ActionsTest {
         cell.advanceClock(3000);
         assertThat(successor.state).isEqualTo("held");
         assertThat(cell.listEvents(ActionApplied.class)).hasSize(2);
+    }
+
+    /** Leases on each host's own wall clock pass, unless the engine declares exactly-once. */
+    @Test
+    void knownIssueSkewEndsNoLease() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.SKEW_CLOCK_AHEAD, Release.PAST_TIMEOUTS));
+        cell.enterGate(1, 0);
+        long skewMs = Long.parseLong(cell.calls.getLast().replaceAll("shift 1 by (\\d+) ms", "$1"));
+
+        assertThatThrownBy(() ->
+                        assertThat(skewMs).as("skew beyond takeoverTimeout").isGreaterThan(2000))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("skew beyond takeoverTimeout");
     }
 
     @Test

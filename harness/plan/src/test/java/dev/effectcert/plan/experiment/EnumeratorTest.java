@@ -1,6 +1,7 @@
 package dev.effectcert.plan.experiment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Capability;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -221,6 +223,29 @@ class EnumeratorTest {
         assertThat(Enumerator.listRequired(MANIFEST, TRACE))
                 .map(Experiment::injections)
                 .contains(List.of(new Injection(Point.COMPLETION, ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE)));
+    }
+
+    /** A run can pass although such a fault never reached its point, or had no shifted clock. */
+    @ParameterizedTest
+    @ValueSource(strings = {"hidden message", "background message", "sequence", "clock"})
+    void knownIssuePassDoesNotNeedEveryFault(String kind) {
+        Trace trace = new Trace(
+                TRACE.base(),
+                POINTS,
+                kind.equals("background message") ? List.of(CLAIM) : List.of(),
+                !kind.equals("hidden message"),
+                false);
+        Predicate<Experiment> isOfKind = experiment -> switch (kind) {
+            case "sequence" -> experiment.injections().size() > 2;
+            case "clock" -> experiment.findClockAction().isPresent();
+            default -> experiment.injections().getFirst().point().equals(CLAIM);
+        };
+        List<Experiment> required = Enumerator.listRequired(MANIFEST, trace);
+
+        assertThat(Enumerator.listOptional(MANIFEST, trace, 1, 0)).anyMatch(isOfKind);
+        assertThatThrownBy(() -> assertThat(required).as("required " + kind).anyMatch(isOfKind))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("required " + kind);
     }
 
     @Test
