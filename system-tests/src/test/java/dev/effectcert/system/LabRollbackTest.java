@@ -8,8 +8,10 @@ import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.verdict.Outcome;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -29,21 +31,11 @@ class LabRollbackTest {
             lab.startNodes();
             String runId = lab.submitVariant("unmodified");
             lab.awaitStage(runId, "services");
-            for (String witness : LabFixture.WITNESSES) {
-                lab.signalNode("STOP", witness);
-                PathUtils.copyDirectory(directory.resolve(witness), directory.resolve(witness + ".backup"));
-                lab.signalNode("CONT", witness);
-            }
+            backUpShard(lab);
             Completion published = lab.awaitRun(runId).completion();
             assertThat(published.outcome()).as(published.summary()).isEqualTo(Outcome.PASS);
 
-            LabFixture.COORDINATORS.forEach(lab::killNode);
-            LabFixture.WITNESSES.forEach(lab::killNode);
-            for (String witness : LabFixture.WITNESSES) {
-                ScratchDirectory.deleteIfExists(directory.resolve(witness));
-                Files.move(directory.resolve(witness + ".backup"), directory.resolve(witness));
-                lab.startNode(witness);
-            }
+            restoreShard(lab);
             // Only the agent remembers the verdict.
             for (String coordinator : LabFixture.COORDINATORS) {
                 lab.replaceDisk(coordinator);
@@ -70,6 +62,119 @@ class LabRollbackTest {
                     .contains("older disks");
             assertThatThrownBy(() -> lab.fetchVerifiedResults(runId)).hasMessageContaining("were lost");
             lab.awaitStage(lab.submitVariant("unmodified"), "controls");
+        }
+    }
+
+    @Test
+    void shouldServeTheRunOfANewerDiskThatReturnsAfterTheRestoredShardHasRun() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            lab.startNodes();
+            lab.client.getLab();
+            backUpShard(lab);
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "services");
+            lab.client.cancelRun(runId);
+            lab.awaitRun(runId);
+            Path certificate = lab.fetchVerifiedResults(runId).resolve("certificate.json");
+            awaitReplication(lab);
+            lab.killNode("witness-0");
+            PathUtils.copyDirectory(directory.resolve("witness-0"), directory.resolve("newer"));
+
+            restoreShard(lab);
+            lab.startNode("coordinator-0");
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 1);
+
+            lab.killNode("coordinator-0");
+            LabFixture.WITNESSES.forEach(lab::killNode);
+            ScratchDirectory.deleteIfExists(directory.resolve("witness-0"));
+            Files.move(directory.resolve("newer"), directory.resolve("witness-0"));
+            for (String name : List.of("witness-0", "witness-1", "witness-2", "coordinator-0")) {
+                lab.startNode(name);
+            }
+
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 0);
+            assertThat(lab.fetchVerifiedResults(runId).resolve("certificate.json"))
+                    .hasSameBinaryContentAs(certificate);
+        }
+    }
+
+    @Test
+    void shouldNotExecuteARunAgainThatWasQueuedAtTheTimeOfTheBackup() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            for (String name : List.of("witness-0", "witness-1", "witness-2", "coordinator-0", "coordinator-1")) {
+                lab.startNode(name);
+            }
+            String runId = lab.submitVariant("unmodified");
+            awaitReplication(lab);
+            backUpShard(lab);
+            lab.startNode(LabFixture.AGENT);
+            lab.awaitStage(runId, "hosts");
+
+            restoreShard(lab);
+            lab.killNode(LabFixture.AGENT);
+            lab.startNode(LabFixture.AGENT);
+            lab.startNode("coordinator-0");
+
+            LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).state() == RunState.FINISHED);
+            Completion completion = lab.client.getRun(runId).completion();
+            assertThat(completion.outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+            assertThat(completion.abortCause()).contains("had started before the lab was restored");
+            assertThat(completion.rerunId()).isNotNull();
+        }
+    }
+
+    @Test
+    void shouldSignNoSecondVerdictWhileEveryNodeWithTheReceiptIsDown() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 10s")) {
+            lab.startNodes();
+            lab.killNode("coordinator-1");
+            String runId = lab.submitVariant("unmodified");
+            LabFixture.waitUntil(
+                    "stage hosts",
+                    () -> lab.getNode("coordinator-0").readStderr().contains("is in stage hosts"));
+            backUpShard(lab);
+            lab.client.cancelRun(runId);
+            lab.awaitRun(runId);
+
+            lab.killNode(LabFixture.AGENT);
+            restoreShard(lab);
+            lab.startNode("coordinator-1");
+
+            LabFixture.waitUntil("the end of the judgment", () -> {
+                RunStatus run = lab.client.getRun(runId);
+                return run.completion() != null || String.valueOf(run.problem()).contains("needs receipts");
+            });
+            assertThat(lab.client.getRun(runId).completion()).isNull();
+            lab.startNode(LabFixture.AGENT);
+            LabFixture.waitUntil(
+                    "detection of the rollback", () -> lab.client.getLab().problem() != null);
+        }
+    }
+
+    private static void awaitReplication(LabFixture lab) throws Exception {
+        String coordinator = lab.client.getLab().coordinator();
+        LabFixture.waitUntil(
+                "three copies of each archive",
+                () -> lab.requestInternal(coordinator, "/metrics")
+                        .contains("effectcert_archives_under_replicated 0.0"));
+    }
+
+    private void backUpShard(LabFixture lab) throws Exception {
+        for (String witness : LabFixture.WITNESSES) {
+            lab.signalNode("STOP", witness);
+            PathUtils.copyDirectory(directory.resolve(witness), directory.resolve(witness + ".backup"));
+            lab.signalNode("CONT", witness);
+        }
+    }
+
+    /** Leaves the coordinators stopped. */
+    private void restoreShard(LabFixture lab) throws IOException {
+        LabFixture.COORDINATORS.forEach(lab::killNode);
+        LabFixture.WITNESSES.forEach(lab::killNode);
+        for (String witness : LabFixture.WITNESSES) {
+            ScratchDirectory.deleteIfExists(directory.resolve(witness));
+            Files.move(directory.resolve(witness + ".backup"), directory.resolve(witness));
+            lab.startNode(witness);
         }
     }
 }
