@@ -41,7 +41,6 @@ final class NodeMonitor implements AutoCloseable {
 
     private final LabConfig config;
     private final RunStore store;
-    private final long epoch;
     private final JsonClient client;
     private final Map<String, NodeHealth> reports = new ConcurrentHashMap<>();
     private final List<PeriodicTask> tasks;
@@ -49,7 +48,6 @@ final class NodeMonitor implements AutoCloseable {
     NodeMonitor(LabConfig config, CoordinatorContext context, RunStore store) {
         this.config = config;
         this.store = store;
-        epoch = context.epoch();
         client = new JsonClient(context.vertx(), context.credentials());
         tasks = config.listNodes().stream()
                 .map(node -> new PeriodicTask("monitor-" + node.name(), POLL_INTERVAL, () -> pollNode(node)))
@@ -164,7 +162,7 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private void releaseRun(NodeConfig agent, String runId) {
-        AgentEndpoints.Caller caller = new AgentEndpoints.Caller(runId, epoch);
+        AgentEndpoints.Caller caller = new AgentEndpoints.Caller(runId, AgentEndpoints.Caller.ANY_EPOCH);
         client.callEndpoint(agent.address(), AgentEndpoints.RELEASE_RUN, caller, RELEASE_TIMEOUT);
         client.callEndpoint(agent.address(), RunDirectories.REMOVE_FILES, caller, RELEASE_TIMEOUT);
     }
