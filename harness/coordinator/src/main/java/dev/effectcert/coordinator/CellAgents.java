@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.Progress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -17,13 +18,35 @@ record CellAgents(AgentGroup allAgents, IntPredicate isCellAgent, StreamFence fe
         void fenceStreams(List<Integer> agents) throws InterruptedException;
     }
 
+    interface Assigner {
+        void assignAgents(AgentGroup agents) throws InterruptedException;
+    }
+
+    /** Assigns the run, and drops the agents that fail meanwhile. The first agent can record that only once it has the run. */
+    void assignAgents(Assigner assigner) throws InterruptedException {
+        List<Integer> failedAgents = new ArrayList<>();
+        while (true) {
+            try {
+                assigner.assignAgents(excludeAgents(failedAgents));
+                break;
+            } catch (RunAbortedException e) {
+                if (!isFailureOfCellAgents(e)) {
+                    throw e;
+                }
+                LOG.warn("The run starts without agents {}, because {}", e.getAgents(), e.getMessage());
+                failedAgents.addAll(e.getAgents());
+            }
+        }
+        if (!failedAgents.isEmpty()) {
+            var _ = decideDrop(failedAgents);
+        }
+    }
+
     /** Returns whether the run can continue without the agents that caused {@code abort}. */
     boolean dropFailedAgents(RunAbortedException abort) throws InterruptedException {
         List<Integer> failedAgents = abort.getAgents();
-        boolean areDropped = abort.getFailure().kind() == Progress.Failure.Kind.HARNESS
-                && !failedAgents.isEmpty()
-                && failedAgents.stream().allMatch(isCellAgent::test)
-                && decideDrop(failedAgents).containsAll(failedAgents);
+        boolean areDropped =
+                isFailureOfCellAgents(abort) && decideDrop(failedAgents).containsAll(failedAgents);
         if (areDropped) {
             LOG.warn("Other agents repeat the experiments of agents {}, because {}", failedAgents, abort.getMessage());
         }
@@ -36,14 +59,26 @@ record CellAgents(AgentGroup allAgents, IntPredicate isCellAgent, StreamFence fe
             return allAgents;
         }
         List<Integer> droppedAgents = decideDrop(List.of());
-        AgentGroup remaining = new AgentGroup(
-                allAgents.agents().stream()
-                        .filter(agent -> !droppedAgents.contains(agent.getIndex()))
-                        .toList(),
-                allAgents.timeout());
+        AgentGroup remaining = excludeAgents(droppedAgents);
         remaining.sendToAll(agent -> agent.getClient().dropAgents(droppedAgents));
         fence.fenceStreams(droppedAgents);
         return remaining;
+    }
+
+    boolean areCellAgents(List<Integer> agents) {
+        return !agents.isEmpty() && agents.stream().allMatch(isCellAgent::test);
+    }
+
+    private boolean isFailureOfCellAgents(RunAbortedException abort) {
+        return abort.getFailure().kind() == Progress.Failure.Kind.HARNESS && areCellAgents(abort.getAgents());
+    }
+
+    private AgentGroup excludeAgents(List<Integer> indexes) {
+        return new AgentGroup(
+                allAgents.agents().stream()
+                        .filter(agent -> !indexes.contains(agent.getIndex()))
+                        .toList(),
+                allAgents.timeout());
     }
 
     private List<Integer> decideDrop(List<Integer> agents) throws InterruptedException {

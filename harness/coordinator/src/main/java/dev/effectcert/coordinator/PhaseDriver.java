@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Takes assigned agents through the phases to a committed seal, from whichever phase they are in. A successor
@@ -29,6 +31,9 @@ final class PhaseDriver {
     private volatile boolean isCancelled;
     private volatile boolean isSkipRequested;
     private boolean isSkipSent;
+    private long lastPollNs = System.nanoTime();
+    /** Whether a pause or an outage of the lab may have restarted a quiet window. */
+    private boolean isQuietDisturbed;
 
     PhaseDriver(Plan plan, CellAgents cellAgents, ProgressReporter reporter) {
         this.plan = plan;
@@ -69,6 +74,8 @@ final class PhaseDriver {
                 runPhase(phase);
             }
         }
+        // What happened before a takeover is unknown.
+        isQuietDisturbed = pollAgents().stream().anyMatch(progress -> progress.phase() == Phase.QUIET);
         enterPhase(Phase.QUIET);
         return sealAfterQuiet();
     }
@@ -101,7 +108,11 @@ final class PhaseDriver {
                 lastCounts = counts;
                 lastChangeNs = System.nanoTime();
             }
-            checkTimeout(measureSince(lastChangeNs), stallTimeout, "no agent made progress in phase " + phase);
+            checkTimeout(
+                    measureSince(lastChangeNs),
+                    stallTimeout,
+                    "no agent made progress in phase " + phase,
+                    selectAgents(progress, agent -> !hasFinished(agent, phase)));
             // Many phases of a replay are empty.
             Thread.sleep(Collections.min(List.of(measureSince(startNs), POLL_INTERVAL)));
         }
@@ -113,18 +124,18 @@ final class PhaseDriver {
         if (seals.isEmpty()) {
             Duration elapsed = Collections.min(
                     pollAgents().stream().map(Progress::phaseElapsed).toList());
-            seals = awaitSeal(protocol, plan.getDrainDeadline().minus(elapsed));
+            seals = awaitSeal(protocol, plan.getDrainDeadline().minus(elapsed), /* mayDropAgents= */ true);
         }
         if (seals.isEmpty()) {
             agents.sendToAll(agent -> agent.getClient().passDrainDeadline());
-            seals = awaitSeal(protocol, plan.getDrainDeadline().plus(agents.timeout()));
+            seals = awaitSeal(protocol, plan.getDrainDeadline().plus(agents.timeout()), /* mayDropAgents= */ false);
         }
         return seals.orElseThrow(
                 () -> new RunAbortedException("the quiet window did not accrue although every host was stopped"));
     }
 
     /** Returns empty unless a quiet window that begins within {@code startTimeout} lasts until the seal. */
-    private Optional<List<StreamSeal>> awaitSeal(SealProtocol protocol, Duration startTimeout)
+    private Optional<List<StreamSeal>> awaitSeal(SealProtocol protocol, Duration startTimeout, boolean mayDropAgents)
             throws InterruptedException {
         long startNs = System.nanoTime();
         while (true) {
@@ -135,6 +146,15 @@ final class PhaseDriver {
             Duration remaining = plan.getQuietWindow().minus(accrued);
             reporter.reportPhase(Phase.QUIET, progress, remaining.isNegative() ? Duration.ZERO : remaining);
             if (elapsed.minus(accrued).compareTo(startTimeout) > 0) {
+                List<Integer> lateAgents = selectAgents(
+                        progress, agent -> elapsed.minus(agent.quietAccrued()).compareTo(startTimeout) > 0);
+                if (mayDropAgents && isQuietDisturbed && cellAgents.areCellAgents(lateAgents)) {
+                    // If the engine is the cause, it misses the deadline again after the others have repeated the
+                    // experiments.
+                    throw new RunAbortedException(
+                            "a stall of the lab may have delayed the quiet window beyond the drain deadline",
+                            lateAgents);
+                }
                 return Optional.empty();
             }
             if (progress.stream().allMatch(agent -> hasFinished(agent, Phase.QUIET))) {
@@ -152,15 +172,33 @@ final class PhaseDriver {
             throw new RunAbortedException("the run was cancelled");
         }
         List<Progress> progress = agents.callAll(AgentHandle::pollProgress);
+        // A canary comes every so often, so a delay of less than canaryLapse can already make it lapse.
+        Duration harmlessDelay = plan.getProfile().windows().canaryLapse().dividedBy(2);
+        isQuietDisturbed |= measureSince(lastPollNs).compareTo(harmlessDelay) > 0
+                || progress.stream()
+                        .anyMatch(agent -> agent.witnessUnavailable().compareTo(harmlessDelay) > 0);
+        lastPollNs = System.nanoTime();
         for (int index = 0; index < progress.size(); index++) {
             Progress agent = progress.get(index);
             if (agent.failure() != null) {
                 throw new RunAbortedException(
                         agent.failure(), List.of(agents.agents().get(index).getIndex()));
             }
-            checkTimeout(agent.witnessUnavailable(), agents.timeout(), "no majority of witness nodes stored a record");
+            checkTimeout(
+                    agent.witnessUnavailable(),
+                    agents.timeout(),
+                    "no majority of witness nodes stored a record",
+                    List.of(agents.agents().get(index).getIndex()));
         }
         return progress;
+    }
+
+    /** Returns the indexes of the agents whose entry of {@code progress} meets {@code condition}. */
+    private List<Integer> selectAgents(List<Progress> progress, Predicate<Progress> condition) {
+        return IntStream.range(0, progress.size())
+                .filter(index -> condition.test(progress.get(index)))
+                .mapToObj(index -> agents.agents().get(index).getIndex())
+                .toList();
     }
 
     private Duration computeStallTimeout() {
@@ -168,6 +206,8 @@ final class PhaseDriver {
         return manifest.services().stream()
                 .map(ServiceSpec::startTimeout)
                 .reduce(manifest.host().startTimeout(), Duration::plus)
+                // The others may wait this long for an agent that is then dropped.
+                .plus(agents.timeout())
                 .plus(plan.getProgressTimeout().plus(plan.getOverrunTime()).multipliedBy(PROGRESS_TIMEOUTS_PER_STALL));
     }
 
@@ -180,9 +220,9 @@ final class PhaseDriver {
         return progress.phase() == null ? -1 : progress.phase().compareTo(phase);
     }
 
-    private static void checkTimeout(Duration elapsed, Duration timeout, String problem) {
+    private static void checkTimeout(Duration elapsed, Duration timeout, String problem, List<Integer> failedAgents) {
         if (elapsed.compareTo(timeout) > 0) {
-            throw new RunAbortedException(problem + " within " + Durations.format(timeout));
+            throw new RunAbortedException(problem + " within " + Durations.format(timeout), failedAgents);
         }
     }
 

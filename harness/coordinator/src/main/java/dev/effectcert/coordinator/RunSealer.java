@@ -36,7 +36,7 @@ record RunSealer(
                     // The records of two executions under one id would show each step twice.
                     throw new RunAbortedException("the run had started before the lab was restored from older disks");
                 }
-                assignAgents();
+                new CellAgents(agents, run::isCellAgent, this::fenceStreams).assignAgents(this::assignAgents);
                 new Checkpoint(null).storeIn(context.registry(), context.epoch(), run.runId());
             }
             files.recordStart();
@@ -58,14 +58,14 @@ record RunSealer(
         var _ = addRecoveredSeals(seals);
     }
 
-    private void assignAgents() throws InterruptedException {
+    private void assignAgents(AgentGroup group) throws InterruptedException {
         while (true) {
-            List<Optional<String>> buildDirectories = agents.callAll(
-                    agent -> files.installBuild(placement.agents().get(agent.getIndex())));
+            List<Optional<String>> buildDirectories =
+                    group.callAll(agent -> files.installBuild(placement.agents().get(agent.getIndex())));
             if (buildDirectories.stream().allMatch(Optional::isPresent)) {
-                agents.sendToAll(agent -> {
+                group.sendToAll(agent -> {
                     String buildDirectory =
-                            buildDirectories.get(agent.getIndex()).orElseThrow();
+                            buildDirectories.get(group.agents().indexOf(agent)).orElseThrow();
                     agent.getClient()
                             .assignRun(placement.createAssignment(
                                     run, scheduleDigest, agent.getIndex(), buildDirectory, context.outageTimeout()));

@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.agent.api.Progress;
@@ -10,6 +11,7 @@ import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifests;
+import dev.effectcert.supervisor.task.Waits;
 import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,16 +39,19 @@ class PhaseDriverTest {
 
     @BeforeAll
     static void createPlan(@TempDir Path directory) throws IOException {
-        Path profile = Files.writeString(
-                directory.resolve("profile.yaml"),
-                "{extends: quick, windows: {drainDeadline: 1s, redeliverySlack: 500ms}}");
+        plan = loadPlan(directory, "{drainDeadline: 1s, redeliverySlack: 500ms}");
+    }
+
+    private static Plan loadPlan(Path directory, String windows) throws IOException {
+        Path profile =
+                Files.writeString(directory.resolve("profile.yaml"), "{extends: quick, windows: " + windows + "}");
         Path manifest = Files.writeString(directory.resolve("engine.yaml"), """
                 name: test
                 guarantee: exactly-once
                 timings: {recoveryDeadline: 1s, ackTimeout: 200ms, redeliveryHorizon: 200ms}
                 host: {command: [host]}
                 """);
-        plan = Plan.create(1, Profiles.load(profile.toString()), Manifests.load(manifest));
+        return Plan.create(1, Profiles.load(profile.toString()), Manifests.load(manifest));
     }
 
     @Test
@@ -241,6 +246,84 @@ class PhaseDriverTest {
         assertThatThrownBy(() -> createDriver().driveToSeal()).hasMessage("too many threads");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldStartWithoutAgentOnlyIfItHoldsOnlyCells(boolean isCellAgent) throws Exception {
+        isSecondCellAgent = isCellAgent;
+        CellAgents.Assigner assigner = group -> group.sendToAll(agent -> {
+            if (agent.getIndex() == 1) {
+                throw new HttpStatusException(500, "cannot install the build");
+            }
+        });
+
+        if (isCellAgent) {
+            createAgents(OUTAGE_TIMEOUT).assignAgents(assigner);
+            assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
+        } else {
+            assertThatThrownBy(() -> createAgents(OUTAGE_TIMEOUT).assignAgents(assigner))
+                    .hasMessageContaining("cannot install the build");
+        }
+    }
+
+    @Test
+    void shouldSealWithoutCellAgentThatCannotReachTheWitness() throws Exception {
+        isSecondCellAgent = true;
+        second.witnessUnavailable = OUTAGE_TIMEOUT.plusMillis(1);
+
+        assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
+
+        assertThat(first.droppedAgents).containsExactly(1);
+    }
+
+    @Test
+    void shouldDropCellAgentWhosePauseOutlastsTheDrainDeadline() throws Exception {
+        isSecondCellAgent = true;
+        second = new FakeAgent(1) {
+            @Override
+            public boolean prepareSeal() {
+                if (!isDrainDeadlinePassed) {
+                    Waits.sleepFor(plan.getDrainDeadline().plusMillis(100));
+                    isQuiet = false;
+                }
+                return super.prepareSeal();
+            }
+        };
+
+        assertThat(createDriver(Duration.ofMinutes(5)).driveToSeal()).containsExactly(first.getSeal());
+
+        assertThat(first.isDrainDeadlinePassed).isFalse();
+    }
+
+    @Test
+    void shouldPassDrainDeadlineIfEngineIsNotQuietOnUndisturbedCellAgent(@TempDir Path directory) throws Exception {
+        isSecondCellAgent = true;
+        second.isQuiet = false;
+        // No pause of this test's process can be taken for one of the agent.
+        Plan tolerantPlan =
+                loadPlan(directory, "{drainDeadline: 1s, redeliverySlack: 500ms, canaryLapse: 10m, quietFloor: 30m}");
+        ProgressReporter reporter = new ProgressReporter(plan, _ -> {}, (_, _, _) -> Optional.empty());
+
+        assertThat(new PhaseDriver(tolerantPlan, createAgents(Duration.ofMinutes(5)), reporter).driveToSeal())
+                .hasSize(2);
+
+        assertThat(second.isDrainDeadlinePassed).isTrue();
+    }
+
+    @Test
+    void knownIssueCellAgentLostAfterTheDecisionToSealAbortsTheRun() {
+        isSecondCellAgent = true;
+        second = new FakeAgent(1) {
+            @Override
+            public Optional<List<StreamSeal>> commitSeal() {
+                throw new HttpStatusException(404, "the run was lost");
+            }
+        };
+
+        assertThatThrownBy(() -> assertThatCode(createDriver()::driveToSeal).doesNotThrowAnyException())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContainingAll("RunAbortedException", "the run was lost");
+    }
+
     private CellAgents createAgents(Duration timeout) {
         return new CellAgents(
                 FakeAgent.createGroup(timeout, first, second),
@@ -249,9 +332,13 @@ class PhaseDriverTest {
     }
 
     private PhaseDriver createDriver() {
+        return createDriver(OUTAGE_TIMEOUT);
+    }
+
+    private PhaseDriver createDriver(Duration outageTimeout) {
         return new PhaseDriver(
                 plan,
-                createAgents(OUTAGE_TIMEOUT),
+                createAgents(outageTimeout),
                 new ProgressReporter(plan, reports::add, (_, _, _) -> Optional.empty()));
     }
 }
