@@ -9,7 +9,10 @@ import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
@@ -18,6 +21,7 @@ import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +31,7 @@ class DroppedAgentTest {
     private static final int LOST_AGENT = 2;
     private static final Experiment SINGLE = CellScript.createExperiment(ActionKind.SUBMIT_AGAIN);
 
+    private long lossMs = 5000;
     private History history;
     private CellScript lostCell;
     private List<CellScript> survivors;
@@ -64,7 +69,7 @@ class DroppedAgentTest {
         "EXACTLY_ONCE, true, FAIL",
         "EXACTLY_ONCE, false, FAIL",
         "EFFECTIVELY_ONCE, true, RUNNER_BLOCKED",
-        "EFFECTIVELY_ONCE, false, PASS"
+        "EFFECTIVELY_ONCE, false, RUNNER_BLOCKED"
     })
     void shouldJudgeRepeatAmongIntactRecords(Guarantee guarantee, boolean hasEnded, Outcome expected) {
         startRun(guarantee);
@@ -111,6 +116,73 @@ class DroppedAgentTest {
         assertThat(judgeOutcome()).isEqualTo(Outcome.PASS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2500, false, PASS", "2500, true, RUNNER_BLOCKED", "100, false, RUNNER_BLOCKED"})
+    void shouldDiscardRepeatOnlyDuringHoldWhoseRecordWasLost(long holdMs, boolean isReleased, Outcome expected) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        lostCell.startExperiment(CellScript.createExperiment(ActionKind.DELAY_MESSAGE))
+                .sendEffect(A, "first")
+                .applyAction(0);
+        if (isReleased) {
+            lostCell.addEvents(new MessageHeld(A, "UPDATE", true, false, 0, false, 1));
+        }
+        lostCell.advanceTime(holdMs).sendEffect(B, "second");
+        repeatOnSurvivor();
+
+        assertThat(judgeOutcome()).isEqualTo(expected);
+    }
+
+    /** The lease is 2 s. An agent that recorded anything during its stall may have forwarded a renewal too. */
+    @ParameterizedTest
+    @CsvSource({"4100, false, PASS", "4100, true, RUNNER_BLOCKED", "1900, false, RUNNER_BLOCKED"})
+    void shouldDiscardRepeatOnlyAfterPauseOfAgentThatEndedTheLease(long stallMs, boolean hasRecords, Outcome expected) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell);
+        for (int part = 0; part < 4; part++) {
+            lostCell.advanceTime(stallMs / 4);
+            if (hasRecords) {
+                lostCell.addAgentEvents(new ClockMarker(1, part, part, part));
+            }
+        }
+        lostCell.addAgentEvents(new AgentStalled(TimeUnit.MILLISECONDS.toNanos(stallMs)))
+                .sendEffect(B, "second")
+                .endExperiment();
+        repeatOnSurvivor();
+
+        assertThat(judgeOutcome()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EXACTLY_ONCE, 1, FAIL", "EFFECTIVELY_ONCE, 2, RUNNER_BLOCKED"})
+    void shouldKeepRepeatsThatPauseOfAgentDoesNotPermit(Guarantee guarantee, int repeatCount, Outcome expected) {
+        startRun(guarantee);
+        startSingle(lostCell).advanceTime(4100).addAgentEvents(new AgentStalled(TimeUnit.MILLISECONDS.toNanos(4100)));
+        for (int repeat = 0; repeat < repeatCount; repeat++) {
+            lostCell.sendEffect(B, "repeat" + repeat);
+        }
+        lostCell.endExperiment();
+        repeatOnSurvivor();
+
+        assertThat(judgeOutcome()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6500, RUNNER_BLOCKED", "100, PASS"})
+    void shouldNotPassIfEffectStayedMissingBeyondTheHorizon(long observedMs, Outcome expected) {
+        startRun(Guarantee.EXACTLY_ONCE);
+        lossMs = observedMs + 500;
+        lostCell.startExperiment(SINGLE).submitAgain(0).endExperiment().advanceTime(observedMs);
+        startSingle(lostCell);
+        repeatOnSurvivor();
+
+        assertThat(judgeOutcome()).isEqualTo(expected);
+    }
+
+    private void repeatOnSurvivor() {
+        survivors.forEach(DroppedAgentTest::recordDrop);
+        startSingle(survivors.getFirst()).endExperiment();
+    }
+
     private void startRun(Guarantee guarantee) {
         history = CellScript.createHistory(guarantee, 1);
         survivors = List.of(new CellScript(history, 0), new CellScript(history, 1));
@@ -127,7 +199,7 @@ class DroppedAgentTest {
 
     private Outcome judgeOutcome() {
         MemoryEvidence evidence = history.toEvidence();
-        long lossNs = History.readClockNs(LOST_AGENT, 5000);
+        long lossNs = History.readClockNs(LOST_AGENT, lossMs);
         evidence.streams()
                 .values()
                 .forEach(records ->

@@ -9,6 +9,7 @@ import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.checker.CellChecker;
+import dev.effectcert.verdict.history.TimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Judges the cells of a run, in parallel, and derives which experiments landed. A pure function of the evidence. */
 public final class ExperimentJudge {
@@ -34,8 +36,16 @@ public final class ExperimentJudge {
             return JudgedCells.NONE;
         }
         CoverageChecker coverage = new CoverageChecker(run, scenarios, cells);
+        Map<Integer, List<TimeRange>> pausesByAgent = IntStream.range(0, run.agentCount())
+                .filter(run::isCellAgent)
+                .boxed()
+                .collect(Collectors.toMap(agent -> agent, agent -> AgentPauses.listPauses(source, agent)));
         List<JudgedCell> judged = cells.parallelStream()
-                .map(cell -> new JudgedCell(cell, coverage.isDropped(cell.getAgent()), scenarios))
+                .map(cell -> new JudgedCell(
+                        cell,
+                        coverage.isDropped(cell.getAgent()),
+                        pausesByAgent.getOrDefault(cell.getAgent(), List.of()),
+                        scenarios))
                 .toList();
         List<JudgedCells.RowFinding> findings = judged.stream()
                 .flatMap(cell -> cell.getFindings().stream())

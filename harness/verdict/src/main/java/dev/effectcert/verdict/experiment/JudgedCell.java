@@ -10,11 +10,9 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
-import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.checker.CellChecker;
-import dev.effectcert.verdict.result.ResultTable;
+import dev.effectcert.verdict.history.TimeRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -45,7 +43,12 @@ final class JudgedCell {
     private final CellChecker checker;
     private final Map<Experiment, Scenario> scenarios;
 
-    JudgedCell(CellEvidence cell, boolean isAgentDropped, Map<Experiment, Scenario> scenarios) {
+    /** {@code agentPauses} is empty unless the cell's agent holds only cells. */
+    JudgedCell(
+            CellEvidence cell,
+            boolean isAgentDropped,
+            List<TimeRange> agentPauses,
+            Map<Experiment, Scenario> scenarios) {
         this.scenarios = scenarios;
         this.cell = cell;
         this.isAgentDropped = isAgentDropped;
@@ -58,7 +61,11 @@ final class JudgedCell {
             }
         }
         checker = new CellChecker(cell);
-        checker.runCheckers(this::isScenarioStep, isAgentDropped ? this::addFindingOfDroppedAgent : this::addFinding);
+        CellAgentFindings resolver = new CellAgentFindings(cell, isAgentDropped, attemptsByStart.values(), agentPauses);
+        checker.runCheckers(
+                this::isScenarioStep,
+                (requirement, finding) -> resolver.resolveFinding(requirement, finding)
+                        .ifPresent(resolved -> addFinding(requirement, resolved)));
     }
 
     CellEvidence getCell() {
@@ -88,30 +95,6 @@ final class JudgedCell {
     private Optional<ExperimentAttempt> findDeclarer(RecordId declaration) {
         return findLastStarted(declaration)
                 .filter(attempt -> attempt.records().getLast().id().compareTo(declaration) >= 0);
-    }
-
-    /**
-     * The records end early, so only what they prove by presence fails. Any other repeat without an excuse still denies a pass,
-     * unless its experiment had not ended: a hold is recorded at its release.
-     */
-    private void addFindingOfDroppedAgent(Requirement requirement, Finding finding) {
-        Integer step = finding.step();
-        if (ResultTable.PROVEN_BY_PRESENCE.contains(finding.reason())) {
-            addFinding(requirement, finding);
-        } else if (requirement == Requirement.SINGLE_EFFECT
-                && finding.reason().getStatus() != Status.MET
-                && step != null
-                && findLastStarted(findDeclaration(step))
-                        .filter(attempt -> attempt.status() == ExperimentAttempt.Status.UNFINISHED)
-                        .isEmpty()) {
-            addFinding(
-                    requirement,
-                    new Finding(
-                            Reason.EVIDENCE_INCOMPLETE,
-                            step,
-                            finding.message() + " Its agent was lost, and an excuse may have been lost with it.",
-                            finding.records()));
-        }
     }
 
     private RecordId findDeclaration(int step) {
