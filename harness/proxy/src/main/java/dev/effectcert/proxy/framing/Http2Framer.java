@@ -105,9 +105,12 @@ final class Http2Framer implements Framer {
         @Override
         Segment.@Nullable Label readHeaders(int streamId, @Nullable Http2Headers headers, boolean endsStream) {
             if (fromClient && streamId > lastStreamId) {
-                FramingException.require(streamsById.size() < MAX_STREAMS, "too many open streams");
                 lastStreamId = streamId;
-                streamsById.put(streamId, new Stream(Objects.requireNonNull(headers)));
+                // The receiver of re-encoded headers cannot read the sender's own, so interception must continue.
+                FramingException.require(splitter != null || streamsById.size() < MAX_STREAMS, "too many open streams");
+                if (streamsById.size() < MAX_STREAMS) {
+                    streamsById.put(streamId, new Stream(Objects.requireNonNull(headers)));
+                }
             }
             Stream stream = streamsById.get(streamId);
             if (!fromClient && headers != null && stream != null && stream.messages != null) {

@@ -33,6 +33,9 @@ abstract class Http2Frames extends FrameReader {
     private final ByteBuf headerBlock = Unpooled.buffer(0, MAX_HEADER_BYTES);
     private boolean headersEndStream;
 
+    /** The stream that the current block promises, or 0 if the block began with HEADERS. */
+    private int promisedStreamId;
+
     Http2Frames(boolean fromClient, @Nullable MessageSplitter splitter) {
         super(Http2CodecUtil.FRAME_HEADER_LENGTH);
         segmenter = splitter == null ? null : splitter.getSegmenter(fromClient);
@@ -83,16 +86,17 @@ abstract class Http2Frames extends FrameReader {
         switch (type) {
             case Http2FrameTypes.DATA ->
                 endFrame(streamId, readPayload(streamId, removePadding(header, flags, body), flags.endOfStream()));
-            case Http2FrameTypes.HEADERS, Http2FrameTypes.CONTINUATION -> {
-                headersEndStream = type == Http2FrameTypes.HEADERS ? flags.endOfStream() : headersEndStream;
-                if (decodesHeaders) {
-                    headerBlock.writeBytes(
-                            removePadding(header, flags, body).skipBytes(flags.priorityPresent() ? PRIORITY_BYTES : 0));
-                }
-                if (flags.endOfHeaders()) {
-                    endHeaderBlock(streamId);
-                }
+            case Http2FrameTypes.HEADERS, Http2FrameTypes.PUSH_PROMISE -> {
+                ByteBuf fragment = decodesHeaders ? removePadding(header, flags, body) : body;
+                boolean isPromise = type == Http2FrameTypes.PUSH_PROMISE;
+                headersEndStream = !isPromise && flags.endOfStream();
+                promisedStreamId = isPromise ? fragment.readInt() : 0;
+                readFragment(
+                        streamId,
+                        flags,
+                        fragment.skipBytes(!isPromise && flags.priorityPresent() ? PRIORITY_BYTES : 0));
             }
+            case Http2FrameTypes.CONTINUATION -> readFragment(streamId, flags, body);
             case Http2FrameTypes.RST_STREAM -> {
                 readReset(streamId);
                 endFrame(streamId, null);
@@ -116,12 +120,21 @@ abstract class Http2Frames extends FrameReader {
         }
     }
 
+    private void readFragment(int streamId, Http2Flags flags, ByteBuf fragment) {
+        if (decodesHeaders) {
+            headerBlock.writeBytes(fragment);
+        }
+        if (flags.endOfHeaders()) {
+            endHeaderBlock(streamId);
+        }
+    }
+
     private void endHeaderBlock(int streamId) {
         try {
             // Every block changes the HPACK table, so none can be skipped.
             Http2Headers headers = decodesHeaders ? decoder.decodeHeaders(streamId, headerBlock) : null;
             headerBlock.clear();
-            Segment.Label label = readHeaders(streamId, headers, headersEndStream);
+            Segment.Label label = promisedStreamId == 0 ? readHeaders(streamId, headers, headersEndStream) : null;
             if (segmenter != null && headers != null) {
                 ByteBuf frames = encodeHeaders(streamId, headers);
                 segmenter.takeData(getUnreadBytes());
@@ -134,8 +147,10 @@ abstract class Http2Frames extends FrameReader {
     }
 
     private ByteBuf encodeHeaders(int streamId, Http2Headers headers) throws Http2Exception {
-        ByteBuf block = Unpooled.buffer().writeByte(EMPTY_TABLE_INSTRUCTION);
-        encoder.encodeHeaders(streamId, headers, block);
+        ByteBuf block =
+                promisedStreamId == 0 ? Unpooled.buffer() : Unpooled.buffer().writeInt(promisedStreamId);
+        byte firstType = promisedStreamId == 0 ? Http2FrameTypes.HEADERS : Http2FrameTypes.PUSH_PROMISE;
+        encoder.encodeHeaders(streamId, headers, block.writeByte(EMPTY_TABLE_INSTRUCTION));
         ByteBuf frames = Unpooled.buffer();
         while (block.isReadable()) {
             boolean isFirst = !frames.isReadable();
@@ -143,7 +158,7 @@ abstract class Http2Frames extends FrameReader {
             Http2CodecUtil.writeFrameHeader(
                     frames,
                     fragment.readableBytes(),
-                    isFirst ? Http2FrameTypes.HEADERS : Http2FrameTypes.CONTINUATION,
+                    isFirst ? firstType : Http2FrameTypes.CONTINUATION,
                     new Http2Flags().endOfStream(isFirst && headersEndStream).endOfHeaders(!block.isReadable()),
                     streamId);
             frames.writeBytes(fragment);
