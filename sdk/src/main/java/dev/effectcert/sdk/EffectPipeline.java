@@ -95,7 +95,8 @@ final class EffectPipeline implements AutoCloseable {
                 connection = new JsonConnection(
                         new Socket(), address, batch.getFirst().getRemainingTime());
             }
-            connection.sendRequests(Routes.EFFECTS, headers, effects);
+            connection.sendRequests(
+                    Routes.EFFECTS, headers, effects, batch.getFirst().getRemainingTime());
             for (Call call : batch) {
                 call.response().complete(connection.receiveResponse(call.getRemainingTime()));
             }

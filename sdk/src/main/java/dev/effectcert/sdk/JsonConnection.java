@@ -9,6 +9,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.config.Http1Config;
@@ -22,6 +24,9 @@ import org.apache.hc.core5.io.CloseMode;
  * after any exception.
  */
 public final class JsonConnection implements AutoCloseable {
+    /** The buffers of a connection without unanswered requests take this much, even if its peer reads nothing. */
+    private static final int MAX_BUFFERED_BYTES = 32 * 1024;
+
     private final DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
     private final Socket socket;
     private final OutputStream output;
@@ -51,12 +56,32 @@ public final class JsonConnection implements AutoCloseable {
     /** Posts {@code body}. A zero {@code timeout} means none. */
     public Response postJson(String path, Map<String, String> headers, byte[] body, Duration timeout)
             throws IOException {
-        sendRequests(path, headers, List.of(body));
+        sendRequests(path, headers, List.of(body), timeout);
         return receiveResponse(timeout);
     }
 
-    /** Pipelines one POST for each of {@code bodies}. It bypasses HttpCore, which flushes after every request. */
-    void sendRequests(String path, Map<String, String> headers, List<byte[]> bodies) throws IOException {
+    /** Pipelines one POST for each of {@code bodies}. A zero {@code timeout} means none. */
+    void sendRequests(String path, Map<String, String> headers, List<byte[]> bodies, Duration timeout)
+            throws IOException {
+        if (timeout.isZero() || bodies.stream().mapToInt(body -> body.length).sum() <= MAX_BUFFERED_BYTES) {
+            writeRequests(path, headers, bodies);
+            return;
+        }
+        // A socket's timeout applies only to reads, and only closing it ends a write.
+        CompletableFuture<Void> write = new CompletableFuture<>();
+        var _ = write.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).exceptionally(_ -> {
+            connection.close(CloseMode.IMMEDIATE);
+            return null;
+        });
+        try {
+            writeRequests(path, headers, bodies);
+        } finally {
+            write.complete(null);
+        }
+    }
+
+    /** Bypasses HttpCore, which flushes after every request. */
+    private void writeRequests(String path, Map<String, String> headers, List<byte[]> bodies) throws IOException {
         StringBuilder head = new StringBuilder("POST " + path + " HTTP/1.1\r\nHost: " + authority + "\r\n");
         headers.forEach(
                 (name, value) -> head.append(name).append(": ").append(value).append("\r\n"));
