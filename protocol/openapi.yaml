@@ -132,7 +132,7 @@ components:
     Sealed: {description: "The run is sealed, and the request changes nothing."}
   schemas:
     Id: {type: string, minLength: 1, maxLength: 256, description: Opaque and compared exactly. The limit is in UTF-8 bytes.}
-    Payload: {type: string, minLength: 1, maxLength: 16384, description: Different steps can have equal payloads.}
+    Payload: {type: string, minLength: 1, maxLength: 16384, description: "Different steps can have equal payloads. The limit is in UTF-8 bytes, and a step's payload is ASCII."}
     Workflow:
       type: object
       required: [workflowId, awaitsDispatch, steps]
