@@ -6,6 +6,7 @@ import static dev.effectcert.experiment.race.ThreadEngine.COMPARE_AND_SET;
 import static dev.effectcert.experiment.race.ThreadEngine.READ_THEN_WRITE;
 import static dev.effectcert.experiment.race.ThreadEngine.addUnevenPreamble;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.ClaimEvent;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
@@ -156,6 +157,43 @@ class RacesTest {
         });
 
         assertLockstepRaces(1, 0);
+    }
+
+    /** No hold can outlast every delay, because the winner's lease would expire. */
+    @Test
+    void knownIssueRacerThatIgnoresItsReplyAndReportsLateIsCounted() throws Exception {
+        startEngine(1, true, createRegisters(), (host, key, store) -> {
+            new DataOutputStream(store.getOutputStream()).writeUTF(RegisterService.WRITE + key);
+            Thread.sleep(BARRIER_TIMEOUT.dividedBy(2));
+            return host == 0;
+        });
+        assertThat(runRaces()).isEmpty();
+
+        assertThatThrownBy(() -> assertThat(engine.races.getProvenCount())
+                        .as("proven races")
+                        .isZero())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("proven races");
+    }
+
+    /** A loser that checks its pool and reads too late sends as many requests as one that reads and fails a conditional write. */
+    @Test
+    void knownIssueProvenRaceMissesReadThenWriteIfNoRequestNamesTheStep() throws Exception {
+        startEngine(1, true, createRegisters(), (host, _, store) -> {
+            for (int index = 0; index < 2 * host; index++) {
+                sendRequest(store, "SELECT 1");
+            }
+            return READ_THEN_WRITE.claimStep(host, "encoded key", store);
+        });
+        assertThat(runRaces()).isEmpty();
+        assertThat(engine.races.getProvenCount()).isOne();
+
+        assertThatThrownBy(() -> assertThat(engine.links.listEvents(ClaimReported.class))
+                        .filteredOn(ClaimReported::won)
+                        .as("winners")
+                        .hasSizeGreaterThan(1))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("winners");
     }
 
     @Test
