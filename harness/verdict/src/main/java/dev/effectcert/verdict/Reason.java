@@ -109,7 +109,7 @@ public enum Reason {
             "Run the host as a descendant of host.command, not through a daemon such as Docker or systemd."),
     UNDECLARED_TAKEOVER(
             UNOBSERVABLE,
-            "Another host took over a step, but the manifest has no takeoverTimeout.",
+            "Another host took over or abandoned a step, but the manifest has no takeoverTimeout.",
             "Declare timings.takeoverTimeout, so that displaced owners are tested."),
     OWNERSHIP_IS_CONNECTION(
             UNOBSERVABLE,
@@ -127,6 +127,10 @@ public enum Reason {
             UNOBSERVABLE,
             "The manifest declares stepTimeout, but no step that was held far longer ran again.",
             "Remove timings.stepTimeout, or declare the value that the engine is configured with."),
+    ACK_TIMEOUT_NOT_OBSERVED(
+            UNOBSERVABLE,
+            "A host kept waiting for a withheld ack long after ackTimeout, so its reaction to a timeout was not tested.",
+            "Give each attempt a timeout, and declare it as timings.ackTimeout."),
     WORK_SKIPPED(
             UNOBSERVABLE,
             "The run skipped its remaining work after a provisional violation.",

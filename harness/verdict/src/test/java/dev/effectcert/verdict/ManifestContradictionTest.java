@@ -10,11 +10,15 @@ import static dev.effectcert.verdict.MistakeScripts.interruptOwner;
 import static dev.effectcert.verdict.MistakeScripts.recoverCrashedStep;
 import static dev.effectcert.verdict.MistakeScripts.runBody;
 import static dev.effectcert.verdict.MistakeScripts.scriptLoadStep;
+import static dev.effectcert.verdict.Reason.ACK_TIMEOUT_NOT_OBSERVED;
 import static dev.effectcert.verdict.Reason.GATE_NOT_AWAITED;
 import static dev.effectcert.verdict.Reason.UNDECLARED_TAKEOVER;
+import static dev.effectcert.verdict.Requirement.BOUNDED_REDELIVERY;
 import static dev.effectcert.verdict.Requirement.CRASH_RECOVERY;
 import static dev.effectcert.verdict.Requirement.DELIVERY_WORKS;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.plan.Fault;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,34 @@ class ManifestContradictionTest {
 
         runBody(holdSlowStep(10_100), B, "second", 4000).assertReasons(SINGLE_EFFECT);
         holdSlowStep(9000).sendEffect(A, "first", 9100).assertReasons(SINGLE_EFFECT);
+    }
+
+    @Test
+    void shouldBlockASenderThatOutwaitsItsAckTimeoutEvenAfterTheCompletion() {
+        MistakeScripts.withholdAck(true).assertReasons(BOUNDED_REDELIVERY, ACK_TIMEOUT_NOT_OBSERVED);
+        MistakeScripts.withholdAck(true)
+                .completeWorkflow(5)
+                .sendEffect(A, "first", 10_100)
+                .assertReasons(BOUNDED_REDELIVERY, ACK_TIMEOUT_NOT_OBSERVED);
+    }
+
+    @Test
+    void shouldAcceptASenderThatClosesRetriesOrContinuesWithoutItsAck() {
+        MistakeScripts.withholdAck(false).assertReasons(BOUNDED_REDELIVERY);
+        MistakeScripts.withholdAck(true).sendEffect(A, "first", 1100).assertReasons(BOUNDED_REDELIVERY);
+        MistakeScripts.withholdAck(true).completeWorkflow(1100).assertReasons(BOUNDED_REDELIVERY);
+    }
+
+    /** The id of a first run can legitimately be the logical id with a run number, which looks the same. */
+    @Test
+    void knownIssueExecutionIdDerivedFromTheStepHidesAnUngatedRepeat() {
+        var script = History.create(AT_MOST_ONCE).scriptLoadStep().sendEffect(A, "run-of-step", 10, 20);
+
+        assertThatThrownBy(() -> assertThat(script.history.judgeRun().outcome())
+                        .as("a second run under the first one's ids")
+                        .isNotEqualTo(Outcome.PASS))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("a second run under the first one's ids");
     }
 
     @Test

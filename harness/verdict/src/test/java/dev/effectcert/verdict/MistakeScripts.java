@@ -6,6 +6,8 @@ import static dev.effectcert.verdict.History.RESTARTED_A;
 
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
@@ -33,6 +35,7 @@ final class MistakeScripts {
                     case UNDECLARED_TAKEOVER -> recoverCrashedStep(B, 3000);
                     case RECOVERY_DEADLINE_EXCEEDED -> recoverCrashedStep(RESTARTED_A, 17_000);
                     case STEP_TIMEOUT_NOT_OBSERVED -> holdSlowStep(10_100).sendEffect(A, "first", 10_200);
+                    case ACK_TIMEOUT_NOT_OBSERVED -> withholdAck(true).sendEffect(A, "first", 10_200);
                     default -> throw new IllegalArgumentException(reason + " is no mistake of a manifest or adapter");
                 })
                 .history;
@@ -79,6 +82,20 @@ final class MistakeScripts {
                 .addEvent(exitMs, new HostExited(A, 137, true))
                 .addEvent(50, new HostReady(RESTARTED_A))
                 .sendEffect(A, "first", 40);
+    }
+
+    /** The ack of an attempt of A at 10 ms is withheld for 10 s. */
+    static StepScript withholdAck(boolean hasTimedOut) {
+        History history = History.create();
+        Fault fault = history.plan.getFaults().stream()
+                .filter(planned -> planned.kind() == Fault.Kind.WITHHELD_ACK && planned.group() == 0)
+                .findFirst()
+                .orElseThrow();
+        return new StepScript(history, fault.step())
+                .sendEffect(A, "first", 10)
+                .injectFault(fault::equals, List.of(A), 11, 10_020)
+                .addEvent(10_009, new ActionReleased(0, hasTimedOut))
+                .delayAck(A, AckOutcome.WITHHELD, 10, 10_010);
     }
 
     static StepScript holdSlowStep(long endMs) {

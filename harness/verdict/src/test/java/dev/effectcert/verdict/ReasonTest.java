@@ -5,6 +5,7 @@ import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.QUIET_MS;
 import static dev.effectcert.verdict.History.SEAL_MS;
 import static dev.effectcert.verdict.History.SETUP_MS;
+import static dev.effectcert.verdict.Reason.ACK_TIMEOUT_NOT_OBSERVED;
 import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
 import static dev.effectcert.verdict.Reason.BRANCHES_NOT_CONCURRENT;
 import static dev.effectcert.verdict.Reason.CANARY_INFLATED;
@@ -205,6 +206,7 @@ class ReasonTest {
                     HOST_OUTLIVED_COMMAND,
                     UNDECLARED_TAKEOVER,
                     RECOVERY_DEADLINE_EXCEEDED,
+                    ACK_TIMEOUT_NOT_OBSERVED,
                     STEP_TIMEOUT_NOT_OBSERVED -> MistakeScripts.createExample(reason);
             case CLAIM_NOT_PROBED -> history.removeEvents(ClaimEntered.class, entry -> entry.step() < stepCount);
             case NO_OVERLAP ->

@@ -10,6 +10,8 @@ final class WithholdAck implements Action {
     private final ActionContext context;
     private @Nullable ProcessFault fault;
     private @Nullable PendingResponse withheldAck;
+    private int step;
+    private boolean hasRetry;
 
     WithholdAck(ActionContext context) {
         this.context = context;
@@ -18,9 +20,11 @@ final class WithholdAck implements Action {
     @Override
     public boolean takeAck(Attempt attempt, PendingResponse ack) {
         if (fault != null) {
+            hasRetry |= attempt.step() == step;
             return false;
         }
         withheldAck = ack;
+        step = attempt.step();
         fault = new ProcessFault(context.cell().withholdAck(attempt.sender(), attempt.step(), ack));
         return true;
     }
@@ -30,11 +34,14 @@ final class WithholdAck implements Action {
         return Objects.requireNonNull(fault).confirmAction();
     }
 
-    /** If {@code ackTimeout} is understated, closing the connection early would bypass the engine's timeout path. */
+    /**
+     * If {@code ackTimeout} is understated, closing the connection early would bypass the engine's timeout path. A completion
+     * does not show that the wait is over, since an outbox can send after it.
+     */
     @Override
     public boolean isReadyToHeal() {
         return !Objects.requireNonNull(withheldAck).isConnectionOpen()
-                || context.workflow().isCompleted();
+                || (hasRetry && context.workflow().isCompleted());
     }
 
     @Override

@@ -15,6 +15,7 @@ record BoundedRedeliveryChecker(RunHistory history, EffectCounter effects, List<
         implements Checker {
     @Override
     public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
+        new AckTimeouts(history).findUnexpiredWait(step).ifPresent(findings);
         if (step.getAttempts().size() <= 1) {
             return;
         }
