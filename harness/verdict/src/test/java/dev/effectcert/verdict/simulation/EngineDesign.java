@@ -165,6 +165,11 @@ record EngineDesign(
         return takeoverTimeoutNs + (leaseScope != LeaseScope.STEP && !renewsOnClaim ? heartbeatIntervalNs : 0);
     }
 
+    /** The contract lets a declared timeout end 2% early. */
+    long getMinTimeoutNs() {
+        return takeoverTimeoutNs * 98 / 100;
+    }
+
     Manifest createManifest() {
         Duration takeoverTimeout = Duration.ofNanos(takeoverTimeoutNs);
         Duration startTimeout = Duration.ofMinutes(1);

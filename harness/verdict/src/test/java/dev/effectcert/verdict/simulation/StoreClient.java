@@ -236,6 +236,9 @@ final class StoreClient {
         private void recordWait() {
             long nowNs = context.getTimeNs();
             long thresholdNs = context.plan().getServiceDelayThreshold().toNanos();
+            if (shape.equals(WATCH_SHAPE)) {
+                context.truth().noteWatch(process, waitStartNs);
+            }
             if (nowNs - waitStartNs >= thresholdNs) {
                 context.recordHostEvent(
                         process.sender,

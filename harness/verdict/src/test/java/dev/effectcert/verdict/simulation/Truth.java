@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.simulation;
 
+import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,9 @@ import java.util.Set;
  * incomplete and each earlier execution has been lost. It knows no mutation, and reads no record.
  */
 final class Truth {
+    /** The most that an undisturbed process takes from a grant to its first attempt. */
+    private static final long MAX_START_DELAY_NS = 60 * RandomSource.MILLISECOND_NS;
+
     final Incidents incidents = new Incidents();
 
     private final EventLoop loop;
@@ -23,6 +27,8 @@ final class Truth {
     /** Whether a grant was lost. The first entry is final, so a loss after its successor began does not count. */
     private final Map<Grant, Boolean> losses = new HashMap<>();
 
+    private final Map<Grant, Long> grantTimesNs = new HashMap<>();
+    private final Map<HostProcess, List<TimeRange>> watchesByProcess = new HashMap<>();
     private final Set<Grant> witnessedGrants = new HashSet<>();
     private final Set<Grant> grantsAfterCompletion = new HashSet<>();
     private final Set<Integer> completedSteps = new HashSet<>();
@@ -37,6 +43,7 @@ final class Truth {
         List<Grant> grants = grantsByStep.computeIfAbsent(grant.step, _ -> new ArrayList<>());
         grants.forEach(this::decideLoss);
         grants.add(grant);
+        grantTimesNs.put(grant, loop.getTimeNs());
         if (completedSteps.contains(grant.step)) {
             grantsAfterCompletion.add(grant);
         }
@@ -80,14 +87,30 @@ final class Truth {
         List<Grant> grants = listWitnessedGrants(step);
         long startNs = submissionTimesNs.get(step);
         long endNs = lastEventTimesNs.get(step);
-        if (design.expiry() == EngineDesign.Expiry.STEP_TIMEOUT && endNs - startNs >= design.takeoverTimeoutNs()) {
+        if (design.expiry() == EngineDesign.Expiry.STEP_TIMEOUT && endNs - startNs >= design.getMinTimeoutNs()) {
             return Exposure.FAULT;
         }
         // A promptly detected exit leaves the same record as an earlier one that was detected late.
-        return incidents.findExposure(
+        Exposure exposure = incidents.findExposure(
                 host -> grants.isEmpty() || grants.stream().anyMatch(grant -> grant.owner.sender.host() == host),
                 startNs,
                 endNs + Host.MAX_EXIT_DETECTION_MS * RandomSource.MILLISECOND_NS);
+        return exposure == Exposure.NONE && grants.stream().anyMatch(grant -> followsWatch(grant, startNs))
+                ? Exposure.NOISE
+                : exposure;
+    }
+
+    /** The proxy reads no meaning in a reply, so a request that waited before a step began can have been its claim. */
+    private boolean followsWatch(Grant grant, long startNs) {
+        TimeRange unclaimed = new TimeRange(startNs, grantTimesNs.get(grant) + MAX_START_DELAY_NS);
+        return watchesByProcess.getOrDefault(grant.owner, List.of()).stream()
+                .anyMatch(watch -> watch.intersectRange(unclaimed).getLengthNs() >= design.getMinTimeoutNs() / 2);
+    }
+
+    void noteWatch(HostProcess process, long startNs) {
+        watchesByProcess
+                .computeIfAbsent(process, _ -> new ArrayList<>())
+                .add(new TimeRange(startNs, loop.getTimeNs()));
     }
 
     void noteCompletion(int step) {
