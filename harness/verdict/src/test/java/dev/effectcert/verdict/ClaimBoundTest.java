@@ -15,6 +15,9 @@ import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,5 +132,26 @@ class ClaimBoundTest {
         History history = History.create().addEvents(0, 0, new WorkflowNamed(1_799_456_000, A, 0));
 
         assertThat(history.judgeReasons()).isEmpty();
+    }
+
+    /** Host A was given the workflow at time 0, and begins the step 4 s later, just before host B does. */
+    @ParameterizedTest
+    @CsvSource({"true, false, EXPLAINED_REPEAT", "true, true, UNDETERMINED_REPEAT", "false, false, UNDETERMINED_REPEAT"
+    })
+    void shouldNotCountTimeInTheStoresQueueTowardTheStepTimeout(
+            boolean showsIds, boolean isNamedAgain, Reason expected) {
+        Manifest manifest = Runs.createManifestWithStepTimeout(
+                Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, Duration.ofSeconds(3));
+        StepScript script = History.create(manifest)
+                .scriptLoadStep()
+                .sendEffect(A, "first", 4000)
+                .sendEffect(B, "second", 4005);
+        if (showsIds) {
+            nameWorkflow(nameWorkflow(showIdsInControls(script), A, 5, 0), B, 3995, 0);
+        }
+        if (isNamedAgain) {
+            nameWorkflow(script, A, 3990, 0);
+        }
+        script.assertRepeat(expected);
     }
 }

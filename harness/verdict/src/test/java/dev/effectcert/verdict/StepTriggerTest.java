@@ -169,4 +169,30 @@ class StepTriggerTest {
                 .sendNeighbor(2, B, 5200)
                 .assertRepeat(expected);
     }
+
+    @Test
+    void shouldNotTakeTheWinOfAFailedBodyForThatOfALaterExecution() {
+        StepScript script = RepeatScripts.scriptScenario().claimStep(B, true, 1, 5);
+        script.addEvent(6, new GateEntered(script.step, B, "failed"))
+                .addEvent(7, new BodyFailed(script.step, B, "failed"))
+                .injectFault(Fault.Kind.CRASH, A, 120, 9000);
+
+        runTwice(script, 100, B, 200).assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2100, true", "100, false"})
+    void shouldLetAnyHostLoseTheRetryOfAFailedBody(long crashMs, boolean isExcused) {
+        StepScript script = History.create(Runs.createManifest(Guarantee.AT_MOST_ONCE, Runs.TAKEOVER_TIMEOUT))
+                .scriptLoadStep();
+        script.addEvent(2000, new GateEntered(script.step, A, "failed"))
+                .addEvent(2005, new BodyFailed(script.step, A, "failed"))
+                .addEvent(crashMs, new HostExited(B, 137, false))
+                .addEvent(crashMs + 100, new HostReady(new Sender(B.host(), 2)))
+                .abandonStep(9000);
+
+        assertThat(script.listFindings(Requirement.NO_LOST_EFFECT))
+                .extracting(Finding::reason)
+                .isEqualTo(isExcused ? List.of() : List.of(Reason.LOST_EFFECT));
+    }
 }

@@ -13,15 +13,22 @@ import static dev.effectcert.verdict.Reason.REPEAT_DURING_LAB_NOISE;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
+import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.RepeatScripts.scriptWithoutTakeover;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,5 +123,34 @@ class StoreLinkRulesTest {
                 .injectFault(CRASH, C, 20, 3000)
                 .sendEffect(B, "second", 50)
                 .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, AVOIDABLE_REPEAT", "false, UNDETERMINED_REPEAT"})
+    void shouldProveALossByAPeersExitOnlyIfTheOwnerUsedThatPeer(boolean isRefused, Reason expected) {
+        ObjectNode manifest = Json.MAPPER.valueToTree(
+                Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, Capability.PEER_LINKS));
+        manifest.putArray("services");
+        StepScript script = History.create(Json.decode(Json.encode(manifest), Manifest.class))
+                .scriptLoadStep()
+                .sendEffect(A, "first", 10)
+                .injectFault(CRASH, C, 20, 3000)
+                .sendEffect(B, "second", 200);
+        if (isRefused) {
+            script.addEvent(900, new ConnectionClosed(A, true, false)).sendEffect(A, "first", 1000);
+        }
+        script.assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, AVOIDABLE_REPEAT", "1500, UNDETERMINED_REPEAT"})
+    void shouldNotProveByAResetTheLossOfAnExecutionThatBeganLongAfterIt(long startMs, Reason expected) {
+        scriptScenario()
+                .addEvent(100, new ConnectionsReset(A, 1, 0))
+                .holdAtGate(A, "first", startMs, startMs)
+                .sendEffect(A, "first", startMs + 5)
+                .holdAtGate(A, "second", startMs + 20, startMs + 20)
+                .sendEffect(A, "second", startMs + 25)
+                .assertRepeat(expected);
     }
 }

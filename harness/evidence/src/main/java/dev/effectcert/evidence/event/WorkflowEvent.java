@@ -16,8 +16,9 @@ public sealed interface WorkflowEvent extends Event {
     record WorkflowCompleted(int workflow, List<Integer> abandonedSteps) implements WorkflowEvent {}
 
     /**
-     * A link of the host carried its first message that contains the workflow's id. If an engine's claims show that id,
-     * none by this host began earlier than {@code requestAgeNs} before this record. Of several records the earliest
+     * A link of the host carried its first message that contains the workflow's id, or the first after a silence of the
+     * stall threshold. If an engine's claims show that id,
+     * none by this host began earlier than {@code requestAgeNs} before the first record. Of several records the earliest
      * bound applies. The engine's traffic can contain any text, so {@code workflow} need not exist.
      *
      * @param requestAgeNs 0 for a request; for a reply, the age of its request; for a push or an unframed reply, the

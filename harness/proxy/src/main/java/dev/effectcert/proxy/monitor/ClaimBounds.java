@@ -5,16 +5,31 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.time.Duration;
 
-/** Records the earliest time at which one incarnation can have claimed each workflow. Confined to its event loop. */
+/**
+ * Records the earliest time at which one incarnation can have claimed each workflow, and each later message that names it
+ * after a silence. Confined to its event loop.
+ */
 final class ClaimBounds {
+    /** Bounds the evidence of a periodic scan that names every workflow. */
+    private static final int MAX_SILENCES = 8;
+
     private final Sender sender;
     private final Recorder recorder;
-    private final IntObjectMap<Long> boundsNs = new IntObjectHashMap<>();
+    private final long silenceNs;
+    private final IntObjectMap<Naming> namings = new IntObjectHashMap<>();
 
-    ClaimBounds(Sender sender, Recorder recorder) {
+    private static final class Naming {
+        long boundNs = Long.MAX_VALUE;
+        long lastMessageNs;
+        int recordCount;
+    }
+
+    ClaimBounds(Sender sender, Recorder recorder, Duration silence) {
         this.sender = sender;
         this.recorder = recorder;
+        silenceNs = silence.toNanos();
     }
 
     /** Notes a message that names {@code workflow}, and that can report a grant from {@code boundNs} on. */
@@ -22,10 +37,14 @@ final class ClaimBounds {
         if (workflow > Integer.MAX_VALUE) {
             return;
         }
-        Long previousNs = boundsNs.get((int) workflow);
-        if (previousNs == null || boundNs < previousNs) {
-            boundsNs.put((int) workflow, Long.valueOf(boundNs));
-            recorder.recordEvent(new WorkflowNamed((int) workflow, sender, recorder.getTimeNs() - boundNs));
+        Naming naming = namings.computeIfAbsent((int) workflow, _ -> new Naming());
+        long nowNs = recorder.getTimeNs();
+        boolean endsSilence = boundNs - naming.lastMessageNs >= silenceNs && naming.recordCount <= MAX_SILENCES;
+        if (boundNs < naming.boundNs || endsSilence) {
+            naming.recordCount++;
+            recorder.recordEvent(new WorkflowNamed((int) workflow, sender, nowNs - boundNs));
         }
+        naming.boundNs = Math.min(naming.boundNs, boundNs);
+        naming.lastMessageNs = nowNs;
     }
 }

@@ -41,7 +41,7 @@ public final class LinkMonitor implements LinkObserver {
         this.trafficListener = trafficListener;
         delayThresholdNs = delayThreshold.toNanos();
         delays = new ServiceDelayMonitor(sender, delayThreshold, maxRecordInterval, recorder);
-        bounds = new ClaimBounds(sender, recorder);
+        bounds = new ClaimBounds(sender, recorder, maxRecordInterval);
     }
 
     @Override

@@ -141,7 +141,7 @@ public final class StepDescriber {
                         "the receiver refused an attempt of executionId " + quoteText(refused.executionId()) + " with "
                                 + describeRefusal(refused.refusal()));
             case WorkflowNamed named ->
-                new EventText(named.sender(), Kind.DETAIL, "named", "its links first carried the workflow's id");
+                new EventText(named.sender(), Kind.DETAIL, "named", "its links began to carry the workflow's id");
             case ExperimentEvent experiment -> experiments.describeEvent(experiment);
             case ClaimEvent claim -> describeClaim(claim);
             case FaultEvent fault -> faults.describeFault(fault);

@@ -2,7 +2,6 @@ package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
-import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -63,13 +62,10 @@ final class ExecutionIdChecker implements Checker {
     private boolean isPossibleRetry(StepRecords step, Recorded<GateEntered> previous, Recorded<GateEntered> entry) {
         Sender sender = entry.event().sender();
         String id = entry.event().executionId();
-        boolean hasSentBetween = step.getAttempts().stream()
-                .anyMatch(attempt -> attempt.event().executionId().equals(id)
-                        && history.clocks().isBefore(previous, attempt)
+        boolean hasSentBetween = step.listAttempts(id).stream()
+                .anyMatch(attempt -> history.clocks().isBefore(previous, attempt)
                         && history.clocks().isBefore(attempt, entry));
-        boolean wasHeld = step.findEvent(
-                        GateOpened.class, opening -> opening.executionId().equals(id))
-                .isPresent();
+        boolean wasHeld = step.findGateOpening(id).isPresent();
         return sender.equals(previous.event().sender())
                 && !hasSentBetween
                 && (wasHeld || HostActivity.isDisturbed(history, sender.host(), previous, entry));

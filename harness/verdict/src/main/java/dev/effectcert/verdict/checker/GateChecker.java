@@ -4,6 +4,7 @@ import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.Recorded;
@@ -11,8 +12,13 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Finds an adapter whose effect or status passes a closed gate. The scenarios would then interrupt no step. */
@@ -21,22 +27,35 @@ record GateChecker(RunHistory history) implements Checker {
     public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
         List<Recorded<GateEntered>> entries = step.listEvents(GateEntered.class);
         if (!entries.isEmpty()) {
-            findEarlyEffect(step)
-                    .or(() -> findEffectOfFailedBody(step))
+            Set<String> enteredIds = new HashSet<>();
+            Set<String> reenteredIds = new HashSet<>();
+            for (Recorded<GateEntered> entry : entries) {
+                if (!enteredIds.add(entry.event().executionId())) {
+                    reenteredIds.add(entry.event().executionId());
+                }
+            }
+            findEarlyEffect(step, reenteredIds)
+                    .or(() -> findEffectOfFailedBody(step, reenteredIds))
                     .or(() -> findEffectWithoutEntry(step, entries))
                     .or(() -> findEarlyCompletion(step, entries))
                     .ifPresent(findings);
         }
     }
 
-    private Optional<Finding> findEarlyEffect(StepRecords step) {
+    private Optional<Finding> findEarlyEffect(StepRecords step, Set<String> reenteredIds) {
+        Map<String, Map<Sender, Recorded<Attempt>>> firstAttempts = new HashMap<>();
+        for (Recorded<Attempt> attempt : step.getAttempts()) {
+            firstAttempts
+                    .computeIfAbsent(attempt.event().executionId(), _ -> new LinkedHashMap<>())
+                    .putIfAbsent(attempt.event().sender(), attempt);
+        }
         for (Recorded<GateOpened> opening : step.listEvents(GateOpened.class)) {
             String id = opening.event().executionId();
             // Another run of the body may have sent under a reused id, which has its own reason.
-            boolean hasOneEntry = hasOneEntry(step, id);
-            for (Recorded<Attempt> attempt : step.getAttempts()) {
-                if (attempt.event().executionId().equals(id)
-                        && (hasOneEntry
+            boolean hasOneEntry = !reenteredIds.contains(id);
+            for (Recorded<Attempt> attempt :
+                    firstAttempts.getOrDefault(id, Map.of()).values()) {
+                if ((hasOneEntry
                                 || attempt.event()
                                         .sender()
                                         .equals(opening.event().sender()))
@@ -53,12 +72,11 @@ record GateChecker(RunHistory history) implements Checker {
     }
 
     /** A body that entered again under the same id may have lost the first response. */
-    private static Optional<Finding> findEffectOfFailedBody(StepRecords step) {
+    private static Optional<Finding> findEffectOfFailedBody(StepRecords step, Set<String> reenteredIds) {
         for (Recorded<BodyFailed> failure : step.listEvents(BodyFailed.class)) {
             String id = failure.event().executionId();
-            Optional<Recorded<Attempt>> effect = step.findEvent(
-                    Attempt.class, attempt -> attempt.executionId().equals(id));
-            if (effect.isPresent() && hasOneEntry(step, id)) {
+            Optional<Recorded<Attempt>> effect = step.listAttempts(id).stream().findFirst();
+            if (effect.isPresent() && !reenteredIds.contains(id)) {
                 return Optional.of(Finding.createForStep(
                         Reason.GATE_NOT_AWAITED,
                         step.getStep(),
@@ -67,13 +85,6 @@ record GateChecker(RunHistory history) implements Checker {
             }
         }
         return Optional.empty();
-    }
-
-    private static boolean hasOneEntry(StepRecords step, String executionId) {
-        return step.listEvents(GateEntered.class).stream()
-                        .filter(entry -> entry.event().executionId().equals(executionId))
-                        .count()
-                == 1;
     }
 
     /** The ids of gate entries say nothing about effects that have other ids. */
@@ -105,15 +116,14 @@ record GateChecker(RunHistory history) implements Checker {
         List<Recorded<GateOpened>> openings = step.listEvents(GateOpened.class);
         List<Recorded<?>> passages = new ArrayList<>(step.getAttempts());
         passages.addAll(openings);
-        List<Recorded<GateEntered>> unheldEntries = new ArrayList<>(entries);
-        for (Recorded<GateOpened> opening : openings) {
-            unheldEntries.stream()
-                    .filter(entry ->
-                            entry.event().executionId().equals(opening.event().executionId()))
-                    .findFirst()
-                    .ifPresent(unheldEntries::remove);
+        // Each opening answers the first entry of its execution that has no opening yet.
+        Map<String, Integer> openingCounts = new HashMap<>();
+        openings.forEach(opening -> openingCounts.merge(opening.event().executionId(), 1, Integer::sum));
+        for (Recorded<GateEntered> entry : entries) {
+            if (openingCounts.merge(entry.event().executionId(), -1, Integer::sum) < 0) {
+                passages.add(entry);
+            }
         }
-        passages.addAll(unheldEntries);
         return history.findCompletionOfStep(step.getStep())
                 .filter(completion -> !completion.event().abandonedSteps().contains(step.getStep())
                         && passages.stream()

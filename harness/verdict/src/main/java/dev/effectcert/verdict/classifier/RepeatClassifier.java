@@ -111,6 +111,7 @@ public final class RepeatClassifier {
         Clocks clocks = history.clocks();
         return timeouts.stepNs() == TimeRange.INFINITY_NS
                 && step.getExecutions().stream()
+                        .limit(MAX_NAMED_EFFECTS)
                         .filter(owner -> owner.start().event() instanceof GateEntered && !hasFaultInBody(owner))
                         .anyMatch(owner -> step.getExecutions().stream()
                                 .filter(other -> !other.equals(owner))

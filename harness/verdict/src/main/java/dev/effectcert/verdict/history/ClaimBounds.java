@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +43,16 @@ public final class ClaimBounds {
     /** Returns when the first such message reached the proxy, or infinity. */
     public long findArrivalNs(PlannedWorkflow workflow, Sender sender) {
         return findEarliestNs(workflow, sender, 2);
+    }
+
+    /** Returns the latest bound of the records up to {@code timeNs}, or {@code timeNs} if there is none. */
+    public long findLastBoundNs(PlannedWorkflow workflow, Sender sender, long timeNs) {
+        LongArrayList bounds = boundsByWorkflow[workflow.index()];
+        return IntStream.iterate(0, index -> index < bounds.size(), index -> index + 3)
+                .filter(index -> bounds.getLong(index) == encodeSender(sender) && bounds.getLong(index + 2) <= timeNs)
+                .mapToLong(index -> bounds.getLong(index + 1))
+                .max()
+                .orElse(timeNs);
     }
 
     private long findEarliestNs(PlannedWorkflow workflow, Sender sender, int offset) {

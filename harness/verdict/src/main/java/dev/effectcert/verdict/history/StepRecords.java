@@ -23,7 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,6 +42,12 @@ public final class StepRecords {
     private final StepIds ids;
     private final List<Disturbance> holds;
 
+    // An engine in a loop can give a step any number of records, so no query about one of them scans the others.
+    private final Map<String, List<Recorded<Attempt>>> attemptsByExecution;
+    private final Map<String, Recorded<GateEntered>> entriesByExecution;
+    private final Map<String, Recorded<GateOpened>> openingsByExecution;
+    private final Map<Integer, Recorded<?>> claimStartsByDispatch = new HashMap<>();
+
     private StepRecords(
             int step,
             List<EvidenceRecord> records,
@@ -51,7 +59,15 @@ public final class StepRecords {
         this.dependencyAttempts = dependencyAttempts;
         this.dependentStarts = dependentStarts;
         attempts = Recorded.selectEvents(records, Attempt.class);
-        executions = groupExecutions(attempts, Recorded.selectEvents(records, GateEntered.class));
+        attemptsByExecution = attempts.stream()
+                .collect(Collectors.groupingBy(attempt -> attempt.event().executionId()));
+        entriesByExecution = indexEvents(GateEntered.class, GateEntered::executionId);
+        openingsByExecution = indexEvents(GateOpened.class, GateOpened::executionId);
+        for (Recorded<BarrierReleased> release : listEvents(BarrierReleased.class)) {
+            release.event().dispatches().forEach(dispatch -> claimStartsByDispatch.putIfAbsent(dispatch, release));
+        }
+        indexEvents(ClaimEntered.class, ClaimEntered::dispatch).forEach(claimStartsByDispatch::putIfAbsent);
+        executions = groupExecutions(attempts, new HashMap<>(entriesByExecution));
         // Derived here because steps are constructed in parallel, and checked on one thread.
         ids = StepIds.collectIds(attempts, listEvents(ClaimEntered.class), table);
         holds = List.copyOf(findHolds());
@@ -106,15 +122,13 @@ public final class StepRecords {
     }
 
     private static List<Execution> groupExecutions(
-            List<Recorded<Attempt>> attempts, List<Recorded<GateEntered>> gateEntries) {
+            List<Recorded<Attempt>> attempts, Map<String, Recorded<GateEntered>> entries) {
         Map<ExecutionKey, List<Recorded<Attempt>>> groups = new LinkedHashMap<>();
         for (Recorded<Attempt> attempt : attempts) {
             ExecutionKey key = new ExecutionKey(
                     attempt.event().deliveryId(), attempt.event().executionId());
             groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(attempt);
         }
-        Map<String, Recorded<GateEntered>> entries = new HashMap<>();
-        gateEntries.forEach(entry -> entries.putIfAbsent(entry.event().executionId(), entry));
         List<Execution> executions = new ArrayList<>();
         groups.forEach((key, group) -> {
             // A second delivery of one execution did not begin at the gate, so an entry is used once.
@@ -126,6 +140,25 @@ public final class StepRecords {
                             : new Execution(entry, entry.event().sender(), group));
         });
         return executions;
+    }
+
+    /** Maps each key to its first event. */
+    private <E extends Event, K> Map<K, Recorded<E>> indexEvents(Class<E> type, Function<E, K> keyFunction) {
+        Map<K, Recorded<E>> index = new HashMap<>();
+        listEvents(type).forEach(record -> index.putIfAbsent(keyFunction.apply(record.event()), record));
+        return index;
+    }
+
+    public List<Recorded<Attempt>> listAttempts(String executionId) {
+        return attemptsByExecution.getOrDefault(executionId, List.of());
+    }
+
+    public Optional<Recorded<GateEntered>> findGateEntry(String executionId) {
+        return Optional.ofNullable(entriesByExecution.get(executionId));
+    }
+
+    public Optional<Recorded<GateOpened>> findGateOpening(String executionId) {
+        return Optional.ofNullable(openingsByExecution.get(executionId));
     }
 
     public int getStep() {
@@ -181,10 +214,7 @@ public final class StepRecords {
 
     /** Returns the last record before which the executor of {@code dispatch} cannot have begun its claim. */
     public Optional<Recorded<?>> findClaimStart(int dispatch) {
-        return Optional.<Recorded<?>>empty()
-                .or(() -> findEvent(
-                        BarrierReleased.class, release -> release.dispatches().contains(dispatch)))
-                .or(() -> findEvent(ClaimEntered.class, entry -> entry.dispatch() == dispatch));
+        return Optional.ofNullable(claimStartsByDispatch.get(dispatch));
     }
 
     /** Lists the periods in which the harness could hold an executor of this step: its claims and its gate. */
@@ -195,9 +225,7 @@ public final class StepRecords {
     private List<Disturbance> findHolds() {
         List<Disturbance> holds = new ArrayList<>();
         for (Recorded<GateOpened> opening : listEvents(GateOpened.class)) {
-            findEvent(
-                            GateEntered.class,
-                            entry -> entry.executionId().equals(opening.event().executionId()))
+            findGateEntry(opening.event().executionId())
                     .ifPresent(entry ->
                             holds.add(createHold(Kind.GATE_HOLD, entry.event().sender(), entry, opening)));
         }

@@ -113,6 +113,7 @@ final class DisturbanceSelector {
         return history.disturbances()
                 .streamHostExits()
                 .filter(exit -> !executor.equals(exit.sender()))
+                .filter(exit -> certainty == Certainty.POSSIBLE || hasClosedLink(executor, exit))
                 .map(exit -> new Disturbance(
                         manifest.services().isEmpty() ? Kind.PEER_EXIT : Kind.PEER_EXIT_BESIDE_SERVICE,
                         null,
@@ -120,6 +121,16 @@ final class DisturbanceSelector {
                         new TimeRange(exit.getStartNs(), exit.getStartNs() + exit.doubtNs() + timeouts.stallNs()),
                         exit.records(),
                         exit.doubtNs()));
+    }
+
+    /** An executor whose requests all succeeded while a peer was down has not shown that it depends on that peer. */
+    private boolean hasClosedLink(Sender executor, Disturbance exit) {
+        TimeRange downtime = history.clocks()
+                .convertRange(
+                        exit.period(), exit.agent(), history.incarnations().getAgent(executor));
+        List<Kind> kinds = new ArrayList<>();
+        history.links().forEachOfSender(executor, downtime, cause -> kinds.add(cause.kind()));
+        return kinds.contains(Kind.CLOSED_LINK) || kinds.contains(Kind.UNFRAMED_CLOSED_LINK);
     }
 
     private Disturbance convertDisturbance(Disturbance disturbance, int agent) {

@@ -59,17 +59,20 @@ record Handover(
 
     /** A displaced owner goes on once it can. One that shows later may have claimed the step after {@code loss}. */
     boolean showsInTime(Loss loss) {
-        long releaseNs = Math.max(loss.timeNs(), loss.cause().getEndNs());
+        // A loss that waits for the owner's own gate to open says nothing about how late the owner was.
+        long releaseNs =
+                Math.max(needsProof() ? claimNs : loss.timeNs(), loss.cause().getEndNs());
         // An owner that an experiment stopped short of the body may have requests left, and need to reconnect.
         boolean wasIntercepted = owner.heldMessages().stream()
                 .anyMatch(hold -> claimNs < hold.getStartNs() && hold.getStartNs() < loss.timeNs());
-        boolean mayBeReconnecting = owner.streamDisturbances(
-                        Kind.SERVICE_OUTAGE, Kind.BROKEN_LINK, Kind.CLOSED_LINK, Kind.CLOSED_HOLD)
-                .filter(cause -> claimNs <= cause.getStartNs() && cause.getStartNs() <= releaseNs + timeouts.stallNs())
-                .anyMatch(cause -> owner.measureIdleNs(cause.getEndNs()) <= timeouts.recoveryNs());
+        boolean mayBeReconnecting = wasIntercepted
+                && owner.streamDisturbances(Kind.SERVICE_OUTAGE, Kind.BROKEN_LINK, Kind.CLOSED_LINK, Kind.CLOSED_HOLD)
+                        .filter(cause ->
+                                claimNs <= cause.getStartNs() && cause.getStartNs() <= releaseNs + timeouts.stallNs())
+                        .anyMatch(cause -> owner.measureIdleNs(cause.getEndNs()) <= timeouts.recoveryNs());
         long limitNs = wasIntercepted ? timeouts.getSettlementNs() / 2 : timeouts.stallNs();
         return owner.attemptTimesNs().isEmpty()
-                || (wasIntercepted && mayBeReconnecting)
+                || mayBeReconnecting
                 || owner.measureIdleNs(releaseNs) <= (owner.isInferred() ? timeouts.recoveryNs() : limitNs);
     }
 

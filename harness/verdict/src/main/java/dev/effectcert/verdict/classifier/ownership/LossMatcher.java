@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,12 @@ public final class LossMatcher {
     /** The search is exponential only if many executions have losses. A step of a correct engine needs a few tries. */
     private static final int MAX_TRIES = 20_000;
 
+    /** Keeps the time for a whole run linear in its records. */
+    private static final int MAX_TRIES_PER_OWNERSHIP = 500;
+
+    /** The rules take time that is quadratic in an ownership's records, and this bounds the sum of those squares. */
+    private static final long MAX_RULE_COST = 100_000_000;
+
     /** The search recurses once for each execution, so more could overflow the stack. */
     private static final int MAX_EXECUTIONS = 200;
 
@@ -34,7 +41,9 @@ public final class LossMatcher {
     private final OwnershipBuilder builder;
     private final List<Ownership> order = new ArrayList<>();
     private final List<Loss> losses = new ArrayList<>();
-    private int tryCount;
+    private final boolean hasTooManyExecutions;
+    private long remainingTries;
+    private long ruleCost;
     private boolean isCutShort;
     private boolean isUndisturbed;
 
@@ -42,17 +51,24 @@ public final class LossMatcher {
         this.timeouts = timeouts;
         this.certainty = certainty;
         clocks = history.clocks();
+        hasTooManyExecutions = step.getExecutions().size() > MAX_EXECUTIONS;
         builder = new OwnershipBuilder(history, step, timeouts, certainty);
     }
 
     /** Returns one loss for each repeat. A search that is cut short proves nothing, and leaves a match possible. */
     public Optional<Match> matchRepeats(EngineTraits traits) {
-        List<List<Ownership>> executions = builder.listExecutions(traits);
+        List<List<Ownership>> executions = builder.listExecutions(traits, MAX_EXECUTIONS);
+        long ownershipCount = executions.stream().mapToLong(List::size).sum();
+        remainingTries = Math.min(MAX_TRIES, MAX_TRIES_PER_OWNERSHIP * ownershipCount);
         isUndisturbed = executions.stream().flatMap(List::stream).noneMatch(this::mayBeLost);
         if (!isUndisturbed
                 && tryEachOwner(executions, (owner, later) -> appendOwner(owner, owner.earliestClaimNs(), later))) {
             return Optional.of(Match.create(order, losses, timeouts));
         }
+        return matchCutSearch();
+    }
+
+    private Optional<Match> matchCutSearch() {
         return Optional.of(new Match(List.of(), Optional.empty()))
                 .filter(_ -> isCutShort && certainty == Certainty.POSSIBLE);
     }
@@ -64,11 +80,18 @@ public final class LossMatcher {
 
     /** Returns the loss of an executor after {@code opening} and before {@code end}, which shows the step abandoned. */
     public Optional<Match> matchAbandonment(Recorded<?> opening, Recorded<?> end) {
+        return matchAbandonment(opening, end, _ -> true);
+    }
+
+    /** Considers only the executors that satisfy {@code isCandidate}. */
+    public Optional<Match> matchAbandonment(Recorded<?> opening, Recorded<?> end, Predicate<Sender> isCandidate) {
         return builder.streamAbandoners(opening, end)
+                .filter(owner -> isCandidate.test(owner.executor()))
                 .flatMap(owner ->
                         listLosses(owner, adjustClaimNs(owner, owner.earliestClaimNs()), owner.startNs(), null).stream()
                                 .map(loss -> Match.create(List.of(owner), List.of(loss), timeouts)))
-                .findFirst();
+                .findFirst()
+                .or(this::matchCutSearch);
     }
 
     /** Tests each possible executor of each of {@code executions}, with the other executions, until one succeeds. */
@@ -76,7 +99,7 @@ public final class LossMatcher {
         for (int index = 0; index < executions.size(); index++) {
             List<List<Ownership>> later = new ArrayList<>(executions);
             for (Ownership owner : later.remove(index)) {
-                isCutShort |= ++tryCount > MAX_TRIES || order.size() >= MAX_EXECUTIONS;
+                isCutShort |= --remainingTries < 0;
                 if (isCutShort) {
                     return false;
                 }
@@ -91,6 +114,10 @@ public final class LossMatcher {
     private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
         if (owner.earliestClaimNs() > owner.completionNs()
                 || (certainty == Certainty.PROVEN && infersSecondExecution(owner))) {
+            return false;
+        }
+        if (later.isEmpty() && hasTooManyExecutions) {
+            isCutShort = true;
             return false;
         }
         order.add(owner);
@@ -179,6 +206,12 @@ public final class LossMatcher {
 
     private List<Loss> listLosses(Ownership owner, long claimNs, long deadlineNs, @Nullable Sender successor) {
         if (claimNs > owner.exitNs() || !mayBeLost(owner)) {
+            return List.of();
+        }
+        long recordCount = owner.disturbances().size() + owner.longPolls().size() + 1L;
+        ruleCost += recordCount * (recordCount + owner.attemptTimesNs().size());
+        if (ruleCost > MAX_RULE_COST) {
+            isCutShort = true;
             return List.of();
         }
         Handover handover = new Handover(

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * @param gateOpeningNs the execution was still in the step's body at this time
  * @param earliestClaimNs the executor cannot have had the step before this
  * @param dueNs when the step's signal, timer or tick was due, or minus infinity
+ * @param lastNamedNs when the executor's links last began to carry the workflow's id before {@code startNs}; {@code startNs}
+ *     if they show no ids
  * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
  *     id; otherwise infinity
  * @param dependencyNs when the executor itself first sent a step on which this one depends, or minus infinity
@@ -36,6 +38,7 @@ record Ownership(
         long gateOpeningNs,
         long earliestClaimNs,
         long dueNs,
+        long lastNamedNs,
         long workflowLeaseNs,
         long dependencyNs,
 
@@ -98,11 +101,28 @@ record Ownership(
 
     /** Returns for how long nothing held the executor between {@code fromNs} and its first record. */
     long measureIdleNs(long fromNs) {
-        Stream<Disturbance> causes =
-                disturbances.stream().filter(cause -> !KINDS_THAT_HOLD_NO_BODY.contains(cause.kind()));
-        return listHealthyPeriods(fromNs, startNs, causes).stream()
+        return listIdlePeriods(fromNs).stream()
                 .mapToLong(TimeRange::getLengthNs)
                 .sum();
+    }
+
+    /** Returns the earliest time from {@code fromNs} on after which {@link #measureIdleNs} is at most {@code limitNs}. */
+    long findPromptClaimNs(long fromNs, long limitNs) {
+        long remainingNs = limitNs;
+        for (TimeRange period : listIdlePeriods(fromNs).reversed()) {
+            if (period.getLengthNs() > remainingNs) {
+                return period.maxNs() - remainingNs;
+            }
+            remainingNs -= period.getLengthNs();
+        }
+        return fromNs;
+    }
+
+    private List<TimeRange> listIdlePeriods(long fromNs) {
+        return listHealthyPeriods(
+                fromNs,
+                startNs,
+                disturbances.stream().filter(cause -> !KINDS_THAT_HOLD_NO_BODY.contains(cause.kind())));
     }
 
     private static List<TimeRange> listHealthyPeriods(long fromNs, long toNs, Stream<Disturbance> causes) {

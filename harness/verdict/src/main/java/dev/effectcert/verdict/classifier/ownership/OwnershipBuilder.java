@@ -4,7 +4,6 @@ import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
-import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Sender;
@@ -17,6 +16,7 @@ import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.history.TimeRange;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,8 +24,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -53,8 +55,8 @@ final class OwnershipBuilder {
         failedEntries = listFailedEntries(step);
     }
 
-    /** Lists, for each execution in the order of their first records, the ownerships of its possible executors. */
-    List<List<Ownership>> listExecutions(EngineTraits traits) {
+    /** Lists, for each of the first {@code maxCount} executions to leave a record, the ownerships of its possible executors. */
+    List<List<Ownership>> listExecutions(EngineTraits traits, int maxCount) {
         int agent = step.getAttempts().getFirst().getAgent();
         List<Execution> executions = new ArrayList<>(step.getExecutions());
         executions.sort(Comparator.comparingLong(execution -> clocks.estimateTimeNs(execution.start(), agent)));
@@ -65,12 +67,20 @@ final class OwnershipBuilder {
         boolean ranEarlier = triggers.stream()
                 .allMatch(trigger -> clocks.isBefore(executions.getFirst().start(), trigger));
         List<? extends Recorded<?>> openings = ranEarlier ? submission : triggers;
-        List<Recorded<ClaimReported>> wins = new ArrayList<>(step.listEvents(ClaimReported.class));
-        wins.removeIf(result -> !result.event().won());
+        Map<Sender, Queue<Recorded<ClaimReported>>> wins = step.listEvents(ClaimReported.class).stream()
+                .filter(result -> result.event().won())
+                .collect(Collectors.groupingBy(
+                        result -> result.event().sender(), Collectors.toCollection(ArrayDeque::new)));
 
+        Queue<Recorded<GateEntered>> unsentEntries = new ArrayDeque<>(listUnsentEntries(step));
         List<List<Ownership>> ownerships = new ArrayList<>();
-        for (Execution execution : executions) {
-            Optional<Recorded<ClaimReported>> win = takeWin(wins, execution);
+        for (Execution execution : executions.subList(0, Math.min(maxCount, executions.size()))) {
+            // A body that sent nothing has used up its win too.
+            while (!unsentEntries.isEmpty() && clocks.isBefore(unsentEntries.peek(), execution.start())) {
+                Recorded<GateEntered> entry = unsentEntries.remove();
+                var _ = takeWin(wins, entry.event().sender(), entry);
+            }
+            Optional<Recorded<ClaimReported>> win = takeWin(wins, execution.executor(), execution.start());
             List<Ownership> candidates = new ArrayList<>();
             candidates.add(createOwnership(
                     execution.executor(),
@@ -99,15 +109,27 @@ final class OwnershipBuilder {
         return ownerships;
     }
 
-    /** Streams the ownerships of a step without an effect. One that never entered a gate can have been on any host. */
+    /**
+     * Streams the ownerships of a step without an effect. An execution that never entered a gate, such as the retry of a
+     * failed body, can have been on any host.
+     */
     Stream<Ownership> streamAbandoners(Recorded<?> opening, Recorded<?> end) {
         // A body that began only after the end need not belong to the claim that was abandoned.
-        List<Sender> entrants = step.listEvents(GateEntered.class).stream()
+        List<Recorded<GateEntered>> entries = step.listEvents(GateEntered.class).stream()
                 .filter(entry -> certainty == Certainty.PROVEN || !clocks.isBefore(end, entry))
-                .map(entry -> entry.event().sender())
                 .toList();
-        return (entrants.isEmpty() ? history.incarnations().listAll() : entrants)
-                .stream().map(executor -> createOwnership(executor, List.of(opening), end, List.of(), false));
+        Stream<Ownership> entrants = entries.stream()
+                .map(entry -> entry.event().sender())
+                .distinct()
+                .map(executor -> createOwnership(executor, List.of(opening), end, List.of(), false));
+        if (!Set.copyOf(failedEntries).containsAll(entries)) {
+            return entrants;
+        }
+        List<Recorded<?>> openings = List.of(entries.isEmpty() ? opening : entries.getLast());
+        return Stream.concat(
+                entrants,
+                history.incarnations().listAll().stream()
+                        .map(executor -> createOwnership(executor, openings, end, List.of(), false)));
     }
 
     /** Returns whether a dependent step provably began before {@code start}. */
@@ -129,15 +151,15 @@ final class OwnershipBuilder {
         return attempts;
     }
 
-    /** Removes the first win whose claim can have led to {@code execution}, and returns it if it was reported before that began. */
-    private Optional<Recorded<ClaimReported>> takeWin(List<Recorded<ClaimReported>> wins, Execution execution) {
-        Optional<Recorded<ClaimReported>> win = wins.stream()
-                .filter(result -> result.event().sender().equals(execution.executor())
-                        && clocks.isBefore(
-                                step.findClaimStart(result.event().dispatch()).orElse(result), execution.start()))
-                .findFirst();
+    /** Removes the first win whose claim can have led to {@code start}, and returns it if it was reported before that. */
+    private Optional<Recorded<ClaimReported>> takeWin(
+            Map<Sender, Queue<Recorded<ClaimReported>>> winsBySender, Sender executor, Recorded<?> start) {
+        Queue<Recorded<ClaimReported>> wins = winsBySender.getOrDefault(executor, new ArrayDeque<>());
+        Optional<Recorded<ClaimReported>> win = Optional.ofNullable(wins.peek())
+                .filter(result -> clocks.isBefore(
+                        step.findClaimStart(result.event().dispatch()).orElse(result), start));
         win.ifPresent(wins::remove);
-        return win.filter(result -> clocks.isBefore(result, execution.start()));
+        return win.filter(result -> clocks.isBefore(result, start));
     }
 
     /** Without a gate entry the sender need not be the executor: it may have found the delivery in an outbox. */
@@ -209,6 +231,7 @@ final class OwnershipBuilder {
                 findGateOpeningNs(attempts, agent),
                 earliestClaimNs,
                 dueNs,
+                namesWorkflows ? history.claimBounds().findLastBoundNs(workflow, executor, startNs) : startNs,
                 workflowLeaseNs,
                 dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,
                 lifetime.maxNs(),
@@ -225,10 +248,8 @@ final class OwnershipBuilder {
         String executionId =
                 attempts.isEmpty() ? "" : attempts.getFirst().event().executionId();
         return Optional.<Recorded<?>>empty()
-                .or(() -> step.findEvent(
-                        GateOpened.class, opening -> opening.executionId().equals(executionId)))
-                .or(() -> step.findEvent(
-                        GateEntered.class, entry -> entry.executionId().equals(executionId)))
+                .or(() -> step.findGateOpening(executionId))
+                .or(() -> step.findGateEntry(executionId))
                 .map(record -> selectStartNs(record, agent))
                 .orElse(-TimeRange.INFINITY_NS);
     }
@@ -289,9 +310,18 @@ final class OwnershipBuilder {
                 .forEach(failure -> failedIds.add(failure.event().executionId()));
         step.listEvents(AttemptRefused.class)
                 .forEach(refusal -> failedIds.add(refusal.event().executionId()));
-        step.getAttempts().forEach(attempt -> failedIds.remove(attempt.event().executionId()));
-        return step.listEvents(GateEntered.class).stream()
+        return listUnsentEntries(step).stream()
                 .filter(entry -> failedIds.contains(entry.event().executionId()))
+                .toList();
+    }
+
+    /** Lists the gate entries of the executions without an effect. */
+    private static List<Recorded<GateEntered>> listUnsentEntries(StepRecords step) {
+        Set<String> sentIds = step.getAttempts().stream()
+                .map(attempt -> attempt.event().executionId())
+                .collect(Collectors.toSet());
+        return step.listEvents(GateEntered.class).stream()
+                .filter(entry -> !sentIds.contains(entry.event().executionId()))
                 .toList();
     }
 

@@ -14,8 +14,11 @@ final class StepTimeoutRule implements LossRule {
     public Stream<Loss> streamLosses(Handover handover) {
         Ownership owner = handover.owner();
         long stepNs = handover.timeouts().stepNs();
-        if (stepNs == TimeRange.INFINITY_NS
-                || handover.claimNs() + stepNs > handover.findCommitPeriod().maxNs()) {
+        if (stepNs == TimeRange.INFINITY_NS) {
+            return Stream.empty();
+        }
+        long timeoutNs = findClaimNs(handover) + stepNs;
+        if (timeoutNs > handover.findCommitPeriod().maxNs()) {
             return Stream.empty();
         }
         TimeRange period = new TimeRange(handover.claimNs(), Math.min(owner.startNs(), owner.completionNs()));
@@ -25,6 +28,20 @@ final class StepTimeoutRule implements LossRule {
                 owner.agent(),
                 period,
                 List.of(owner.start().id()));
-        return Stream.of(handover.createLoss(TYPE, handover.claimNs() + stepNs, cause));
+        return Stream.of(handover.createLoss(TYPE, timeoutNs, cause));
+    }
+
+    /**
+     * Time in the store's queue is no part of an execution. An undisturbed owner that began late proves an early claim
+     * only if no later message can have been its claim.
+     */
+    private static long findClaimNs(Handover handover) {
+        Ownership owner = handover.owner();
+        if (!handover.needsProof() || owner.attemptTimesNs().isEmpty()) {
+            return handover.claimNs();
+        }
+        long promptClaimNs =
+                owner.findPromptClaimNs(handover.claimNs(), handover.timeouts().stallNs());
+        return Math.max(handover.claimNs(), Math.min(promptClaimNs, owner.lastNamedNs()));
     }
 }
