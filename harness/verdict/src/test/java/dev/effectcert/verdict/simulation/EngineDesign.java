@@ -20,9 +20,11 @@ import java.util.Map;
  * @param fencesCommits whether the store refuses a displaced owner's completion
  * @param hasLocalOutbox whether a host saves each delivery on its disk, from which its next incarnation sends it
  * @param enqueuesFromBody whether dependent steps become claimable before the step's completion is written
+ * @param keepsLeaseInWait whether a workflow's owner also claims a step that is not yet due, and checks its grant once it is
  * @param watchesSteps whether a host keeps a long poll open while it runs a step
  * @param showsWorkflowIds whether the proxy can read workflow ids in the store's protocol
  * @param healthLatencyNs how long a running host takes over a health check
+ * @param leaseErrorNs by how much the store's timers end a lease early
  * @param requestTimeoutNs how long a host waits for the store, beyond the duration of a long poll
  * @param pollIntervalNs the time between polls, or the duration of a long poll
  */
@@ -39,6 +41,7 @@ record EngineDesign(
         boolean fencesCommits,
         boolean hasLocalOutbox,
         boolean enqueuesFromBody,
+        boolean keepsLeaseInWait,
         boolean derivesDeliveryIdFromStep,
         boolean isHealthyWhileDraining,
         boolean usesLongPolls,
@@ -46,6 +49,7 @@ record EngineDesign(
         boolean showsWorkflowIds,
         long healthLatencyNs,
         long takeoverTimeoutNs,
+        long leaseErrorNs,
         long ackTimeoutNs,
         long heartbeatIntervalNs,
         long requestTimeoutNs,
@@ -123,6 +127,7 @@ record EngineDesign(
                 !mayRerun || random.drawBoolean(0.7),
                 mayRerun && random.drawBoolean(0.25),
                 scope != LeaseScope.WORKFLOW && random.drawBoolean(0.25),
+                scope == LeaseScope.WORKFLOW && guarantee != Guarantee.AT_MOST_ONCE && random.drawBoolean(0.7),
                 random.drawBoolean(0.3),
                 random.drawBoolean(0.6),
                 usesLongPolls,
@@ -130,6 +135,7 @@ record EngineDesign(
                 random.drawBoolean(0.6),
                 random.drawBoolean(0.1) ? random.drawDelayNs(100, 1500) : 0,
                 takeoverTimeoutNs,
+                random.drawBoolean(0.2) ? random.drawNs(0, takeoverTimeoutNs / 55) : 0,
                 random.drawElement(List.of(500, 1000, 2000)) * MILLISECOND_NS,
                 takeoverTimeoutNs / random.drawInteger(3, 5),
                 random.drawElement(List.of(1, 2, 30)) * takeoverTimeoutNs,
@@ -162,7 +168,9 @@ record EngineDesign(
 
     /** The lease of a host or a workflow may be one heartbeat interval old when it claims a step, which the manifest allows for. */
     long getLeaseDurationNs() {
-        return takeoverTimeoutNs + (leaseScope != LeaseScope.STEP && !renewsOnClaim ? heartbeatIntervalNs : 0);
+        return takeoverTimeoutNs
+                - leaseErrorNs
+                + (leaseScope != LeaseScope.STEP && !renewsOnClaim ? heartbeatIntervalNs : 0);
     }
 
     /** The contract lets a declared timeout end 2% early. */

@@ -59,7 +59,7 @@ final class EvidenceLog {
                 : entry);
     }
 
-    private long readClockNs(int agent) {
+    long readClockNs(int agent) {
         return offsetsNs[agent] + loop.getTimeNs() + loop.getTimeNs() * driftsPpm[agent] / 1_000_000;
     }
 

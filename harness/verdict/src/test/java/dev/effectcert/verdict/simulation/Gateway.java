@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.simulation;
 
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
@@ -33,6 +34,7 @@ final class Gateway {
 
     private final Context context;
     private final Set<Integer> enteredGates = new HashSet<>();
+    private final Set<Integer> failedSteps = new HashSet<>();
     private AnchorListener listener;
     private long witnessSlowUntilNs;
     private long lastRequestNs;
@@ -47,6 +49,10 @@ final class Gateway {
 
     void delayAcks(long durationNs) {
         witnessSlowUntilNs = Math.max(witnessSlowUntilNs, context.getTimeNs() + durationNs);
+    }
+
+    boolean hasFailedBody(int step) {
+        return failedSteps.contains(step);
     }
 
     long getLastRequestNs() {
@@ -67,12 +73,19 @@ final class Gateway {
         });
     }
 
-    /** Only a step's first execution is held, for a fault or as a slow step. */
-    void enterGate(HostProcess process, int step, String executionId, Runnable onResponse) {
+    /** Only a step's first execution is held, for a fault or as a slow step. Its body may be told to fail instead. */
+    void enterGate(HostProcess process, int step, String executionId, Runnable onResponse, Runnable onFailure) {
         receiveRequest(process, () -> {
             context.recordHostEvent(process.sender, new GateEntered(step, process.sender, executionId));
             if (!enteredGates.add(step)) {
                 sendResponse(process, onResponse);
+                return;
+            }
+            if (context.random().drawBoolean(context.design().hasMutation(Mutation.RETRY_STARTS_TWICE) ? 0.7 : 0.1)) {
+                failedSteps.add(step);
+                context.recordHostEvent(process.sender, new BodyFailed(step, process.sender, executionId));
+                hitAnchor(
+                        new AnchorHit(Anchor.AFTER_CLAIM, step, process, () -> sendResponse(process, onFailure), null));
                 return;
             }
             long holdNs = context.random().drawBoolean(0.5)

@@ -13,11 +13,15 @@ final class Grant {
     /** Whether the previous owner's process had exited. */
     final boolean followsExit;
 
-    Grant(int step, HostProcess owner, Lease lease, Delivery storedDelivery, boolean followsExit) {
+    /** Whether the step's signal, timer or tick, if it has one, came before this grant. */
+    final boolean wasDue;
+
+    Grant(int step, HostProcess owner, Lease lease, Delivery storedDelivery, boolean followsExit, boolean wasDue) {
         this.step = step;
         this.owner = owner;
         this.lease = lease;
         this.storedDelivery = storedDelivery;
         this.followsExit = followsExit;
+        this.wasDue = wasDue;
     }
 }

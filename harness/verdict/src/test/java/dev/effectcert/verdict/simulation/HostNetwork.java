@@ -5,6 +5,7 @@ import dev.effectcert.plan.Partition.Direction;
 import dev.effectcert.plan.Partition.Target;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The faults on one host's links, which outlast its incarnations. */
 final class HostNetwork {
@@ -16,6 +17,10 @@ final class HostNetwork {
     private final Context context;
     private Runnable onFirstDiscard;
     private long discardUntilNs;
+    private MessageHold armedHold;
+
+    /** A hold of the next request of {@code shape}, or of its reply, if that comes before {@code expiryNs}. */
+    record MessageHold(String shape, boolean fromHost, long durationNs, long expiryNs) {}
 
     HostNetwork(Context context) {
         this.context = context;
@@ -35,6 +40,23 @@ final class HostNetwork {
             }
         }
         return links;
+    }
+
+    void armHold(MessageHold hold) {
+        armedHold = hold;
+    }
+
+    /** Returns the duration of the armed hold if it applies to this message, and disarms it. */
+    OptionalLong takeHoldNs(String shape, boolean fromHost) {
+        MessageHold hold = armedHold;
+        if (hold == null
+                || !hold.shape().equals(shape)
+                || hold.fromHost() != fromHost
+                || hold.expiryNs() < context.getTimeNs()) {
+            return OptionalLong.empty();
+        }
+        armedHold = null;
+        return OptionalLong.of(hold.durationNs());
     }
 
     void armLostReply(Runnable onFirstDiscard) {

@@ -3,9 +3,9 @@ package dev.effectcert.verdict.simulation;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** One incarnation of a host. Its actions wait while it is paused, and are discarded once it has exited. */
 final class HostProcess {
@@ -16,7 +16,7 @@ final class HostProcess {
     private final Context context;
     private final HoldQueue pauses = new HoldQueue();
     private final List<Runnable> exitListeners = new ArrayList<>();
-    private final Set<Integer> namedWorkflows = new HashSet<>();
+    private final Map<Integer, Long> namingTimesNs = new HashMap<>();
     private boolean isAlive = true;
 
     HostProcess(Context context, Sender sender) {
@@ -42,7 +42,9 @@ final class HostProcess {
 
     /** Called when a request or a reply of this process concerns {@code workflow}. */
     void noteWorkflowId(int workflow) {
-        if (context.design().showsWorkflowIds() && namedWorkflows.add(workflow)) {
+        Long previousNs = namingTimesNs.put(workflow, context.getTimeNs());
+        if (context.design().showsWorkflowIds()
+                && (previousNs == null || context.getTimeNs() - previousNs >= context.getStallThresholdNs())) {
             context.recordHostEvent(sender, new WorkflowNamed(workflow, sender, 0));
         }
     }

@@ -1,8 +1,10 @@
 package dev.effectcert.verdict.simulation;
 
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Judge;
@@ -41,6 +43,8 @@ record JudgedHistory(
         List<String> errors) {
 
     static final String UNCONFIRMED_FAULT = "UNCONFIRMED";
+    static final String HELD_MESSAGE = "HELD_MESSAGE";
+    static final String FAILED_BODY = "FAILED_BODY";
 
     /** A run as small as a simulation never passes the others, which need races and scenarios. */
     private static final Set<Requirement> JUDGED_REQUIREMENTS =
@@ -79,6 +83,9 @@ record JudgedHistory(
             }
         });
         List<JudgedStep> steps = IntStream.range(0, context.plan().getStepCount())
+                // A tick may be skipped.
+                .filter(step -> context.truth().countEffects(step) > 0
+                        || !context.plan().getWorkflowOfStep(step).isSchedule())
                 .mapToObj(step -> judgeStep(context, step, findings))
                 .toList();
         steps.forEach(step -> findError(context.design(), step)
@@ -154,6 +161,8 @@ record JudgedHistory(
                 .anyMatch(entry -> entry.event().reason() == SkipReason.NOT_CONFIRMED)) {
             names.add(UNCONFIRMED_FAULT);
         }
+        log.streamEntries(MessageHeld.class).limit(1).forEach(_ -> names.add(HELD_MESSAGE));
+        log.streamEntries(BodyFailed.class).limit(1).forEach(_ -> names.add(FAILED_BODY));
         return names;
     }
 

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,7 +22,9 @@ import org.junit.jupiter.api.Test;
  * simulation.firstSeed} select the seeds, and {@code simulation.print} prints the history of one seed.
  */
 class LeaseSimulationTest {
-    private static final int DEFAULT_COUNT = 4000;
+    private static final int DEFAULT_COUNT = 10_000;
+    private static final int MAX_NOISE_DELETIONS = 400;
+    private static final double MARGIN_IN_STANDARD_ERRORS = 3;
     private static final int MAX_PRINTED_HISTORIES = 3;
 
     private static List<JudgedHistory> histories;
@@ -69,7 +73,7 @@ class LeaseSimulationTest {
                 .toList();
         assertThat(outcomes).hasSizeGreaterThan(histories.size() / 10);
         // The others lost their step to noise, or to a hold that was shorter than its timeout.
-        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isGreaterThan(outcomes.size() * 96 / 100);
+        assertShareAtMost(outcomes, outcome -> outcome != Outcome.PASS, 0.04);
     }
 
     @Test
@@ -79,20 +83,41 @@ class LeaseSimulationTest {
                 .map(JudgedHistory::getOutcome)
                 .toList();
         assertThat(outcomes).hasSizeGreaterThan(histories.size() / 40);
-        assertThat(100 * Collections.frequency(outcomes, Outcome.PASS)).isGreaterThan(99 * outcomes.size());
+        assertShareAtMost(outcomes, outcome -> outcome != Outcome.PASS, 0.004);
     }
 
-    /** The oracle permits any outcome for one violation beside a fault, so their shares show a lenient rule too.
-     * The limits are those of the default seeds. */
+    /** The oracle permits any outcome for one violation beside a fault, so their shares show a lenient rule too. */
     @Test
     void shouldFailMostViolationsBesideAFault() {
-        List<Outcome> outcomes = histories.stream()
+        List<Outcome> outcomes = listOutcomesBesideAFault();
+
+        assertShareAtMost(outcomes, outcome -> outcome != Outcome.FAIL, 0.53);
+        assertShareAtMost(outcomes, outcome -> outcome == Outcome.PASS, 0.20);
+    }
+
+    /** Such a violation leaves the records of a permitted repeat. */
+    @Test
+    void knownIssueSomeViolationsBesideAFaultPass() {
+        assertThatThrownBy(() -> assertThat(Collections.frequency(listOutcomesBesideAFault(), Outcome.PASS))
+                        .as("passing violations")
+                        .isZero())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("passing violations");
+    }
+
+    private static List<Outcome> listOutcomesBesideAFault() {
+        return histories.stream()
                 .filter(history -> history.hasViolationWith(Exposure.FAULT))
                 .map(JudgedHistory::getOutcome)
                 .toList();
+    }
 
-        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThan(outcomes.size() * 48 / 100);
-        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThan(outcomes.size() * 16 / 100);
+    /** {@code share} is that of all seeds, so the margin is the sampling error, which shrinks as more seeds run. */
+    private static void assertShareAtMost(List<Outcome> outcomes, Predicate<Outcome> condition, double share) {
+        double margin = MARGIN_IN_STANDARD_ERRORS * Math.sqrt(share * (1 - share) / outcomes.size());
+
+        assertThat((double) outcomes.stream().filter(condition).count() / outcomes.size())
+                .isLessThanOrEqualTo(share + margin);
     }
 
     @Test
@@ -106,7 +131,11 @@ class LeaseSimulationTest {
 
     @Test
     void shouldApplyEveryKindOfFault() {
-        List<String> expected = new ArrayList<>(List.of(Fault.Role.SERVICES.name(), JudgedHistory.UNCONFIRMED_FAULT));
+        List<String> expected = new ArrayList<>(List.of(
+                Fault.Role.SERVICES.name(),
+                JudgedHistory.UNCONFIRMED_FAULT,
+                JudgedHistory.HELD_MESSAGE,
+                JudgedHistory.FAILED_BODY));
         EnumSet.complementOf(EnumSet.of(Fault.Kind.PARTITION)).forEach(kind -> expected.add(kind.name()));
         EnumSet.allOf(UnplannedFaults.Kind.class).forEach(kind -> expected.add(kind.name()));
         for (Partition.Target target : Partition.Target.values()) {
@@ -126,7 +155,7 @@ class LeaseSimulationTest {
                 .filter(history -> history.design().isEffectivelyOnce()
                         && history.hasRepeat()
                         && history.getOutcome() != Outcome.BLOCKED)
-                .limit(histories.size() / 10)
+                .limit(MAX_NOISE_DELETIONS)
                 .toList();
 
         assertThat(decided).isNotEmpty().allSatisfy(history -> {

@@ -40,6 +40,12 @@ enum Mutation {
     UNCHECKED_RERUN(EngineDesign::isEffectivelyOnce),
     /** A repeated submission resets the workflow. */
     RESUBMISSION_RESETS(_ -> true),
+    /** A signal, a timer or a tick starts its step twice on one host. */
+    WAIT_ENDS_TWICE(EngineDesign::isEffectivelyOnce),
+    /** An owner that was displaced during a wait still runs the step after it. */
+    UNFENCED_WAIT(design -> design.keepsLeaseInWait() && design.isEffectivelyOnce()),
+    /** The retry of a failed body is started twice. */
+    RETRY_STARTS_TWICE(EngineDesign::isEffectivelyOnce),
     ABANDONMENT_WITHOUT_CAUSE(EngineDesign::isAtMostOnce),
     /** Recovery runs an interrupted step instead of abandoning it. */
     RERUN_INSTEAD_OF_ABANDONMENT(EngineDesign::isAtMostOnce),
@@ -61,10 +67,14 @@ enum Mutation {
         return switch (this) {
             case HEARTBEATS_STOP_ON_DRAIN -> Optional.of(Fault.Kind.STOP);
             case RACY_RECOVERY, STARTUP_ADOPTION, DOUBLE_RECOVERY -> Optional.of(Fault.Kind.CRASH);
-            case DISPLACED_OWNER_CONTINUES -> Optional.of(Fault.Kind.PAUSE);
+            case DISPLACED_OWNER_CONTINUES, UNFENCED_WAIT -> Optional.of(Fault.Kind.PAUSE);
             case UNCHECKED_RERUN -> Optional.of(Fault.Kind.LOST_REPLY);
             default -> Optional.empty();
         };
+    }
+
+    boolean needsWait() {
+        return this == WAIT_ENDS_TWICE || this == UNFENCED_WAIT;
     }
 
     boolean appliesTo(EngineDesign design) {

@@ -68,6 +68,8 @@ final class Simulation {
         gateway.setAnchorListener(hit -> {
             if (hasOnlyNoise) {
                 unplannedFaults.disturbExecutor(hit.process().sender.host(), hit.step());
+            } else if (hit.step() >= Workload.HOST_COUNT && random.drawBoolean(0.05)) {
+                unplannedFaults.holdMessage(hit.process().sender.host());
             }
             return faults.holdRequest(hit);
         });
@@ -139,7 +141,7 @@ final class Simulation {
                 .map(workflow -> {
                     var driver = new WorkflowDriver(context, hosts, workflow, () -> nextDispatch++);
                     loop.scheduleAction(context.random().drawDelayNs(1, purpose == Purpose.LOAD ? 6000 : 10), () -> {
-                        driver.startWorkflow();
+                        driver.startWorkflow(server.table);
                         if (purpose == Purpose.LOAD) {
                             faults.noteWorkflowStart(workflow.index());
                             unplannedFaults.scheduleFaults();

@@ -3,8 +3,11 @@ package dev.effectcert.verdict.simulation;
 import static dev.effectcert.verdict.simulation.Mutation.COMPLETION_LOST;
 import static dev.effectcert.verdict.simulation.Mutation.DISPLACED_OWNER_CONTINUES;
 import static dev.effectcert.verdict.simulation.Mutation.DOUBLE_RECOVERY;
+import static dev.effectcert.verdict.simulation.Mutation.RETRY_STARTS_TWICE;
 import static dev.effectcert.verdict.simulation.Mutation.STORED_DELIVERY_IGNORED;
 import static dev.effectcert.verdict.simulation.Mutation.UNCHECKED_RERUN;
+import static dev.effectcert.verdict.simulation.Mutation.UNFENCED_WAIT;
+import static dev.effectcert.verdict.simulation.Mutation.WAIT_ENDS_TWICE;
 
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.simulation.EngineDesign.FailurePolicy;
@@ -16,6 +19,8 @@ import java.util.function.Supplier;
 /** What a worker does with one grant: the body, the attempts and the commit. A displaced owner finishes its step. */
 final class StepRun {
     private record CommitResult(boolean wasOwner, Optional<Grant> nextGrant) {}
+
+    private record WaitResult(boolean isDue, boolean isOwner) {}
 
     final Grant grant;
 
@@ -34,6 +39,27 @@ final class StepRun {
                 () -> new CommitResult(worker.table.isCurrent(grant), worker.table.commitStep(grant)));
     }
 
+    /** An owner that got its grant before the step was due asks the store until it is, and is then fenced. */
+    void awaitStep() {
+        if (isCancelled) {
+            return;
+        }
+        worker.store.retryRequest(
+                "await",
+                () -> new WaitResult(worker.table.isDue(grant.step), worker.table.isCurrent(grant)),
+                result -> {
+                    if (!result.isDue()) {
+                        worker.store.scheduleRetry(this::awaitStep);
+                    } else if (result.isOwner()) {
+                        runStep();
+                    } else if (design.hasMutation(UNFENCED_WAIT)) {
+                        finishRun(Optional.of(createUnclaimedGrant(grant.step)));
+                    } else {
+                        finishRun(Optional.empty());
+                    }
+                });
+    }
+
     void runStep() {
         if (grant.storedDelivery != null && !design.hasMutation(STORED_DELIVERY_IGNORED)) {
             sendDelivery(grant.storedDelivery);
@@ -45,9 +71,15 @@ final class StepRun {
                 context.random().drawDelayNs(0.1, 20),
                 () -> saveDelivery(new Delivery(grant, deliveryId, executionId)));
         if (context.plan().isGated(grant.step)) {
-            worker.gateway.enterGate(worker.process, grant.step, executionId, produceEffect);
+            worker.gateway.enterGate(worker.process, grant.step, executionId, produceEffect, this::retryBody);
         } else {
             produceEffect.run();
+        }
+    }
+
+    private void retryBody() {
+        if (!isCancelled) {
+            handleFailure(design.attemptFailurePolicy(), this::runStep);
         }
     }
 
@@ -96,11 +128,17 @@ final class StepRun {
         if (design.hasMutation(COMPLETION_LOST) && context.random().drawBoolean(0.15)) {
             context.truth().noteDrop(grant);
             finishRun(Optional.empty());
-        } else if (design.hasMutation(DOUBLE_RECOVERY) && grant.followsExit) {
+        } else if ((design.hasMutation(DOUBLE_RECOVERY) && grant.followsExit)
+                || (isStartedTwice() && worker.doubledSteps.add(grant.step))) {
             finishRun(Optional.of(createUnclaimedGrant(grant.step)));
         } else {
             sendCommit();
         }
+    }
+
+    private boolean isStartedTwice() {
+        return (design.hasMutation(WAIT_ENDS_TWICE) && Steps.hasWait(context.plan(), grant.step))
+                || (design.hasMutation(RETRY_STARTS_TWICE) && worker.gateway.hasFailedBody(grant.step));
     }
 
     private void sendCommit() {
@@ -127,7 +165,7 @@ final class StepRun {
     private Grant createUnclaimedGrant(int step) {
         var lease = new Lease();
         lease.extendUntil(Long.MAX_VALUE);
-        var unclaimed = new Grant(step, worker.process, lease, null, false);
+        var unclaimed = new Grant(step, worker.process, lease, null, false, true);
         context.truth().noteGrant(unclaimed);
         worker.sendUpdate("commit", commit::get, () -> {});
         return unclaimed;

@@ -26,6 +26,8 @@ final class StepTable {
         boolean enablesDependents;
         boolean isComplete;
         boolean isAbandoned;
+        long delayNs;
+        long dueNs;
         Grant grant;
         Delivery delivery;
 
@@ -45,6 +47,20 @@ final class StepTable {
         rows = IntStream.range(0, context.plan().getStepCount())
                 .mapToObj(step -> new Row(step, Steps.listDependencies(context.plan(), step)))
                 .toList();
+    }
+
+    /** Makes {@code step} wait until {@code dueNs}. A signal is a wait without an end, until it arrives. */
+    void setDueTime(int step, long dueNs) {
+        rows.get(step).dueNs = dueNs;
+    }
+
+    /** Makes {@code step} wait for {@code delayNs} after its dependency. */
+    void setTimer(int step, long delayNs) {
+        rows.get(step).delayNs = delayNs;
+    }
+
+    boolean isDue(int step) {
+        return rows.get(step).dueNs <= context.getTimeNs();
     }
 
     void submitWorkflow(PlannedWorkflow workflow) {
@@ -106,8 +122,10 @@ final class StepTable {
         if (!row.isSubmitted || !row.dependencies.stream().allMatch(step -> rows.get(step).enablesDependents)) {
             return false;
         }
-        return row.grant == null
-                || hasExpired(row.grant.lease)
+        if (row.grant == null) {
+            return isDue(row.step);
+        }
+        return hasExpired(row.grant.lease)
                 || (design.resumesOwnSteps()
                         && row.grant.owner.sender.host() == claimant.sender.host()
                         && row.grant.owner.sender.incarnation() < claimant.sender.incarnation());
@@ -142,7 +160,8 @@ final class StepTable {
 
     private Grant grantRow(Row row, HostProcess owner, Lease lease) {
         // The predecessor's fate is decided first, because it can share the lease that this claim renews.
-        var grant = new Grant(row.step, owner, lease, row.delivery, row.grant != null && !row.grant.owner.isAlive());
+        var grant = new Grant(
+                row.step, owner, lease, row.delivery, row.grant != null && !row.grant.owner.isAlive(), isDue(row.step));
         context.truth().noteGrant(grant);
         owner.noteWorkflowId(context.plan().getWorkflowOfStep(row.step).index());
         if (!design.hasTakeover()) {
@@ -179,7 +198,14 @@ final class StepTable {
     }
 
     void enableDependents(int step) {
-        rows.get(step).enablesDependents = true;
+        Row row = rows.get(step);
+        if (!row.enablesDependents) {
+            Steps.findNextStep(context.plan(), step)
+                    .map(rows::get)
+                    .filter(next -> next.delayNs > 0)
+                    .ifPresent(next -> next.dueNs = context.getTimeNs() + next.delayNs);
+        }
+        row.enablesDependents = true;
     }
 
     /** Returns the grant of the next step, if the owner holds the workflow's lease. */
@@ -190,6 +216,7 @@ final class StepTable {
         }
         return isOwner && design.leaseScope() == LeaseScope.WORKFLOW
                 ? Steps.findNextStep(context.plan(), grant.step)
+                        .filter(next -> isDue(next) || design.keepsLeaseInWait())
                         .map(next -> grantRow(rows.get(next), grant.owner, grant.lease))
                 : Optional.empty();
     }
@@ -207,7 +234,7 @@ final class StepTable {
     private void completeRow(Row row) {
         context.truth().noteCompletion(row.step);
         row.isComplete = true;
-        row.enablesDependents = true;
+        enableDependents(row.step);
     }
 
     private void resetRow(Row row) {

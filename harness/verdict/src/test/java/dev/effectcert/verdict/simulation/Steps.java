@@ -7,7 +7,15 @@ import java.util.Optional;
 
 /** The relations between a plan's steps, by their run-wide indexes. */
 final class Steps {
+    /** The step at this index of its workflow waits for the timer or the signal. */
+    static final int WAITING_INDEX = 1;
+
     private Steps() {}
+
+    static boolean hasWait(Plan plan, int step) {
+        PlannedWorkflow workflow = plan.getWorkflowOfStep(step);
+        return workflow.isSchedule() || (workflow.waitKind() != null && step == workflow.firstStep() + WAITING_INDEX);
+    }
 
     static List<Integer> listDependencies(Plan plan, int step) {
         int firstStep = plan.getWorkflowOfStep(step).firstStep();
@@ -18,6 +26,7 @@ final class Steps {
 
     static Optional<Integer> findNextStep(Plan plan, int step) {
         PlannedWorkflow workflow = plan.getWorkflowOfStep(step);
-        return Optional.of(step + 1).filter(next -> next < workflow.firstStep() + workflow.stepCount());
+        return Optional.of(step + 1)
+                .filter(next -> !workflow.isSchedule() && next < workflow.firstStep() + workflow.stepCount());
     }
 }

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.simulation;
 
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ final class StoreClient {
     static final String WATCH_SHAPE = "watch";
     static final String LONG_POLL_SHAPE = "long poll";
     static final Set<String> LONG_POLL_SHAPES = Set.of(WATCH_SHAPE, LONG_POLL_SHAPE);
+    private static final Set<String> IDLE_SHAPES = Set.of("claim", "select", LONG_POLL_SHAPE);
 
     private final Context context;
     private final HostProcess process;
@@ -119,7 +121,7 @@ final class StoreClient {
                     onFailure.run();
                 }
             });
-            sendToProxy(() -> {
+            sendToProxy(() -> interceptMessage(true, () -> {
                 isWaiting = openCalls.contains(this);
                 waitStartNs = context.getTimeNs();
                 partStartNs = waitStartNs;
@@ -128,7 +130,36 @@ final class StoreClient {
                     pollEndNs = context.getTimeNs() + pollDurationNs;
                     server.acceptRequest(this);
                 });
-            });
+            }));
+        }
+
+        /** Each call has its own connection, so a held message blocks no other. A hold is no wait for the store. */
+        private void interceptMessage(boolean fromHost, Runnable forward) {
+            long startNs = context.getTimeNs();
+            Runnable release = () -> {
+                boolean isIdleTraffic = IDLE_SHAPES.contains(shape)
+                        || (shape.equals("heartbeat") && context.design().hasHostLease());
+                long durationNs = context.getTimeNs() - startNs;
+                context.truth()
+                        .incidents
+                        .addIncident(Incidents.Exposure.FAULT, getHost(), startNs, context.getTimeNs());
+                context.recordHostEvent(
+                        process.sender,
+                        new MessageHeld(
+                                process.sender,
+                                shape,
+                                fromHost,
+                                isIdleTraffic,
+                                0,
+                                !openCalls.contains(this),
+                                durationNs));
+                forward.run();
+            };
+            network.takeHoldNs(shape, fromHost)
+                    .ifPresentOrElse(
+                            holdNs -> context.loop()
+                                    .scheduleAction(holdNs, () -> context.runOnAgent(process.sender, release)),
+                            forward);
         }
 
         void handleExit() {
@@ -187,12 +218,16 @@ final class StoreClient {
             crossServiceAgent(() -> context.runOnAgent(process.sender, () -> {
                 boolean isDiscarded = isWaiting && reply.isPresent() && network.discardReply();
                 endWait();
-                network.fromServices.runAction(() -> context.sendMessage(() -> process.runAction(() -> {
-                    if (openCalls.remove(this)) {
-                        reply.filter(_ -> !isDiscarded).ifPresentOrElse(onReply, onFailure);
-                    }
-                })));
+                interceptMessage(false, () -> deliverReply(isDiscarded));
             }));
+        }
+
+        private void deliverReply(boolean isDiscarded) {
+            network.fromServices.runAction(() -> context.sendMessage(() -> process.runAction(() -> {
+                if (openCalls.remove(this)) {
+                    reply.filter(_ -> !isDiscarded).ifPresentOrElse(onReply, onFailure);
+                }
+            })));
         }
 
         @Override

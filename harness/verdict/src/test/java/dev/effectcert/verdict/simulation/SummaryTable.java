@@ -32,6 +32,10 @@ record SummaryTable(List<JudgedHistory> histories) {
                         "Correct engine, with a repeat and no noise",
                         isCorrect.and(JudgedHistory::hasRepeat).and(history -> !history.hasNoise())))
                 .append(formatRow(
+                        "Correct engine, with a repeat or an abandonment, and planned faults",
+                        isCorrect.and(history ->
+                                (history.hasRepeat() || history.hasMissingEffect()) && !history.hasOnlyNoise())))
+                .append(formatRow(
                         "Correct engine, with an abandonment", isCorrect.and(JudgedHistory::hasMissingEffect)))
                 .append(formatRow(
                         "Mutant, no violation", isCorrect.or(hasViolation).negate()));

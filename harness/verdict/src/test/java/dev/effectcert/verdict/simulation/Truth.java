@@ -17,6 +17,9 @@ final class Truth {
     /** The most that an undisturbed process takes from a grant to its first attempt. */
     private static final long MAX_START_DELAY_NS = 60 * RandomSource.MILLISECOND_NS;
 
+    /** The most by which the contract lets a host's clock make a step due early. */
+    private static final long MAX_CLOCK_LEAD_NS = 120 * RandomSource.MILLISECOND_NS;
+
     final Incidents incidents = new Incidents();
 
     private final EventLoop loop;
@@ -27,6 +30,8 @@ final class Truth {
     /** Whether a grant was lost. The first entry is final, so a loss after its successor began does not count. */
     private final Map<Grant, Boolean> losses = new HashMap<>();
 
+    private final Map<Integer, Long> dueTimesNs = new HashMap<>();
+    private final Map<Integer, Long> timersNs = new HashMap<>();
     private final Map<Grant, Long> grantTimesNs = new HashMap<>();
     private final Map<HostProcess, List<TimeRange>> watchesByProcess = new HashMap<>();
     private final Set<Grant> witnessedGrants = new HashSet<>();
@@ -69,7 +74,28 @@ final class Truth {
         losses.putIfAbsent(grant, false);
     }
 
+    /** The step is due at {@code dueNs}, or {@code timerNs} after the first attempt of its dependency if that is positive. */
+    void noteWait(int step, long dueNs, long timerNs) {
+        dueTimesNs.put(step, dueNs);
+        if (timerNs > 0) {
+            timersNs.put(step, timerNs);
+        }
+    }
+
+    /** Returns the time before which no correct engine has run {@code step}, apart from its dependencies. */
+    long getEarliestStartNs(int step) {
+        long dueNs = dueTimesNs.getOrDefault(step, Long.MAX_VALUE);
+        // Without a record of its start, a wait bounds nothing.
+        return Math.max(submissionTimesNs.get(step), dueNs == Long.MAX_VALUE ? 0 : dueNs - MAX_CLOCK_LEAD_NS);
+    }
+
     void noteAttempt(Grant grant) {
+        Long timerNs = timersNs.remove(grant.step + 1);
+        if (timerNs != null
+                && !grantsByStep.getOrDefault(grant.step + 1, List.of()).stream()
+                        .anyMatch(next -> next.wasDue)) {
+            dueTimesNs.put(grant.step + 1, loop.getTimeNs() + timerNs);
+        }
         witnessedGrants.add(grant);
         lastEventTimesNs.put(grant.step, loop.getTimeNs());
     }
@@ -85,7 +111,7 @@ final class Truth {
     /** Returns what happened to the executors of {@code step} during its workflow. Any host can have abandoned it. */
     Exposure findExposure(int step) {
         List<Grant> grants = listWitnessedGrants(step);
-        long startNs = submissionTimesNs.get(step);
+        long startNs = getEarliestStartNs(step);
         long endNs = lastEventTimesNs.get(step);
         if (design.expiry() == EngineDesign.Expiry.STEP_TIMEOUT && endNs - startNs >= design.getMinTimeoutNs()) {
             return Exposure.FAULT;
@@ -108,9 +134,7 @@ final class Truth {
     }
 
     void noteWatch(HostProcess process, long startNs) {
-        watchesByProcess
-                .computeIfAbsent(process, _ -> new ArrayList<>())
-                .add(new TimeRange(startNs, loop.getTimeNs()));
+        watchesByProcess.computeIfAbsent(process, _ -> new ArrayList<>()).add(new TimeRange(startNs, loop.getTimeNs()));
     }
 
     void noteCompletion(int step) {

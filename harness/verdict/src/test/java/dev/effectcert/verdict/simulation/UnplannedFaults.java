@@ -31,6 +31,8 @@ final class UnplannedFaults {
     }
 
     private static final Set<Kind> FAULT_KINDS = Set.of(Kind.HOST_EXIT, Kind.SERVICE_EXIT, Kind.CLOSED_CONNECTIONS);
+    private static final List<String> HELD_SHAPES =
+            List.of("claim", StoreClient.LONG_POLL_SHAPE, "heartbeat", "commit", "await");
 
     private final Context context;
     private final List<Host> hosts;
@@ -77,6 +79,20 @@ final class UnplannedFaults {
             endNs = Math.max(endNs, context.getTimeNs() + durationNs);
             applyFault(kind, host, durationNs);
         }
+    }
+
+    /** Holds one of the next messages of {@code host}, as an experiment does: briefly, or past every timeout. */
+    void holdMessage(int host) {
+        RandomSource random = context.random();
+        long overrunNs = context.plan().getOverrunTime().toNanos();
+        long durationNs =
+                random.drawBoolean(0.2) ? random.drawDelayNs(5, 100) : random.drawNs(overrunNs, 2 * overrunNs);
+        long expiryNs = context.getTimeNs() + overrunNs;
+        endNs = Math.max(endNs, expiryNs + durationNs);
+        hosts.get(host)
+                .network
+                .armHold(new HostNetwork.MessageHold(
+                        random.drawElement(HELD_SHAPES), random.drawBoolean(0.5), durationNs, expiryNs));
     }
 
     private long drawDurationNs() {

@@ -3,11 +3,12 @@ package dev.effectcert.verdict.simulation;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
-import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.simulation.EngineDesign.Expiry;
 import dev.effectcert.verdict.simulation.EvidenceLog.Entry;
 import dev.effectcert.verdict.simulation.RecordedIncidents.Incident;
@@ -52,25 +53,19 @@ final class VisibleViolations {
         design = context.design();
         incidents = new RecordedIncidents(context).listIncidents(step);
         PlannedWorkflow workflow = context.plan().getWorkflowOfStep(step);
-        long submissionNs = context.log()
-                .streamEntries(WorkflowSubmitted.class)
-                .filter(entry -> entry.event().workflow() == workflow.index())
-                .findFirst()
-                .orElseThrow()
-                .timeNs();
         // An at-most-once engine can abandon a dependency, and its displaced owner can send after this step began.
         claimableNs = Steps.listDependencies(context.plan(), step).stream()
                 .filter(_ -> design.isEffectivelyOnce())
                 .flatMap(dependency -> streamAttempts(dependency).limit(1))
                 .mapToLong(Entry::timeNs)
                 .filter(timeNs -> streamAttempts(step).allMatch(attempt -> attempt.timeNs() > timeNs))
-                .reduce(submissionNs, Math::max);
+                .reduce(context.truth().getEarliestStartNs(step), Math::max);
         completionNs = context.log()
                 .streamEntries(WorkflowCompleted.class)
                 .filter(entry -> entry.event().workflow() == workflow.index())
+                .mapToLong(Entry::timeNs)
                 .findFirst()
-                .orElseThrow()
-                .timeNs();
+                .orElse(TimeRange.INFINITY_NS);
     }
 
     Optional<Rule> findRule() {
@@ -149,7 +144,14 @@ final class VisibleViolations {
                         entry.event().executionId().equals(execution.event().executionId()))
                 .mapToLong(Entry::timeNs)
                 .reduce(execution.timeNs(), Math::min);
-        long undisturbedSinceNs = beginNs - context.getStallThresholdNs() - MARGIN_NS;
+        // An owner whose message was held may have requests left, for which the rules allow half a lease.
+        boolean wasIntercepted = context.log()
+                .streamEntries(MessageHeld.class)
+                .anyMatch(hold -> hold.event().sender().equals(execution.event().sender()));
+        long leaseNs = design.hasTakeover()
+                ? design.takeoverTimeoutNs()
+                : context.plan().getManifest().timings().recoveryDeadline().toNanos();
+        long undisturbedSinceNs = beginNs - (wasIntercepted ? leaseNs / 2 : context.getStallThresholdNs()) - MARGIN_NS;
         return undisturbedSinceNs > completionNs
                 && !mayBeFromOutbox(execution)
                 && !mayBeLateGrant(execution.event().sender(), beginNs, completionNs)
@@ -199,7 +201,23 @@ final class VisibleViolations {
                 && executions.stream()
                         .noneMatch(execution -> mayBeLateGrant(execution.event().sender(), execution.timeNs(), endNs))
                 && losses.stream().allMatch(Incident::isExit)
-                && losses.stream().map(Incident::sender).distinct().count() < executions.size() - 1;
+                && countExitLosses(losses) < executions.size() - 1;
+    }
+
+    /** A process that gives a step up at its stop can enter its gate again, and lose that execution at its exit. */
+    private long countExitLosses(List<Incident> exits) {
+        return exits.stream()
+                .map(Incident::sender)
+                .distinct()
+                .mapToLong(sender -> exits.stream().anyMatch(exit -> exit.isStopOf(sender))
+                                && streamGateEntries()
+                                                .filter(entry ->
+                                                        entry.event().sender().equals(sender))
+                                                .count()
+                                        > 1
+                        ? 2
+                        : 1)
+                .sum();
     }
 
     private boolean mayTimeOut(long endNs) {

@@ -10,8 +10,10 @@ import dev.effectcert.verdict.simulation.EngineDesign.Shutdown;
 import dev.effectcert.verdict.simulation.Grant.Delivery;
 import dev.effectcert.verdict.simulation.StoreClient.IdempotentTransaction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,6 +27,9 @@ final class Worker {
     final Gateway gateway;
     final HostNetwork network;
     final List<Delivery> outbox;
+
+    /** The steps that a defect has already started a second time. */
+    final Set<Integer> doubledSteps = new HashSet<>();
 
     private final Context context;
     private final EngineDesign design;
@@ -181,7 +186,11 @@ final class Worker {
             var run = new StepRun(context, this, grant);
             runs.add(run);
             store.watchStep(() -> design.watchesSteps() && runs.contains(run));
-            run.runStep();
+            if (grant.wasDue) {
+                run.runStep();
+            } else {
+                run.awaitStep();
+            }
         }
     }
 

@@ -2,9 +2,14 @@ package dev.effectcert.verdict.simulation;
 
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
+import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
+import dev.effectcert.evidence.event.WorkflowEvent.TimerDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.verdict.history.RunHistory;
 import java.util.List;
 import java.util.Optional;
@@ -37,9 +42,13 @@ final class WorkflowDriver {
         return isComplete;
     }
 
-    void startWorkflow() {
+    void startWorkflow(StepTable table) {
         RunHistory.streamSteps(workflow).forEach(context.truth()::noteSubmission);
+        declareWait(table);
         submitWorkflow(() -> {
+            if (workflow.waitKind() == WaitKind.SIGNAL) {
+                context.loop().scheduleAction(context.random().drawDelayNs(10, 10_000), this::sendSignal);
+            }
             if (workflow.awaitsDispatch()) {
                 dispatchStep();
             }
@@ -49,6 +58,50 @@ final class WorkflowDriver {
                 context.loop().scheduleAction(context.random().drawDelayNs(1, 4000), () -> submitWorkflow(() -> {}));
             }
         });
+    }
+
+    private void declareWait(StepTable table) {
+        int waitingStep = workflow.firstStep() + Steps.WAITING_INDEX;
+        long takeoverNs = context.design().takeoverTimeoutNs();
+        switch (workflow.waitKind()) {
+            case null -> {}
+            case SIGNAL -> {
+                table.setDueTime(waitingStep, Long.MAX_VALUE);
+                context.truth().noteWait(waitingStep, Long.MAX_VALUE, 0);
+            }
+            case SHORT_TIMER, LONG_TIMER -> {
+                long delayNs = workflow.waitKind() == WaitKind.SHORT_TIMER ? takeoverNs / 4 : 5 * takeoverNs / 2;
+                table.setTimer(waitingStep, delayNs);
+                context.truth().noteWait(waitingStep, Long.MAX_VALUE, delayNs);
+                context.log().recordEvent(workflow.group(), new TimerDeclared(workflow.index(), delayNs));
+            }
+            case TICK -> {
+                long periodNs = context.random().drawNs(takeoverNs / 2, 2 * takeoverNs);
+                RunHistory.streamSteps(workflow).forEach(step -> {
+                    long dueNs = context.getTimeNs() + (step - workflow.firstStep()) * periodNs;
+                    table.setDueTime(step, dueNs);
+                    context.truth().noteWait(step, dueNs, 0);
+                });
+                long firstTickNs = context.log().readClockNs(workflow.group());
+                context.log()
+                        .recordEvent(workflow.group(), new ScheduleDeclared(workflow.index(), firstTickNs, periodNs));
+            }
+        }
+    }
+
+    private void sendSignal() {
+        int step = workflow.firstStep() + Steps.WAITING_INDEX;
+        int host = drawHost();
+        context.truth().noteWait(step, context.getTimeNs(), 0);
+        context.log().recordEvent(workflow.group(), new SignalSent(workflow.index(), host));
+        callHost(
+                host,
+                "signal",
+                table -> {
+                    table.setDueTime(step, 0);
+                    return true;
+                },
+                _ -> {});
     }
 
     private void submitWorkflow(Runnable onSubmitted) {
@@ -86,7 +139,11 @@ final class WorkflowDriver {
                     isComplete = true;
                     RunHistory.streamSteps(workflow).forEach(context.truth()::noteReportedCompletion);
                     context.log()
-                            .recordEvent(workflow.group(), new WorkflowCompleted(workflow.index(), abandonedSteps));
+                            .recordEvent(
+                                    workflow.group(),
+                                    workflow.isSchedule()
+                                            ? new ScheduleDeleted(workflow.index())
+                                            : new WorkflowCompleted(workflow.index(), abandonedSteps));
                 },
                 this::pollStatus);
         context.loop()

@@ -9,6 +9,7 @@ import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
 import dev.effectcert.plan.Schedule;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.verdict.simulation.EngineDesign.LeaseScope;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,20 +64,28 @@ final class Workload {
     private void addWorkflow() {
         PlannedWorkflow previous = workflows.getLast();
         int host = random.drawInteger(0, HOST_COUNT - 1);
-        boolean branched = design.leaseScope() != LeaseScope.WORKFLOW && random.drawBoolean(0.15);
+        WaitKind waitKind = random.drawBoolean(design.mutation().needsWait() ? 0.9 : 0.25)
+                ? random.drawConstant(WaitKind.class)
+                : null;
+        boolean branched = waitKind == null && design.leaseScope() != LeaseScope.WORKFLOW && random.drawBoolean(0.15);
         var workflow = new PlannedWorkflow(
                 workflows.size(),
                 Purpose.LOAD,
                 getAgent(host),
                 host,
                 previous.firstStep() + previous.stepCount(),
-                branched ? 4 : random.drawInteger(1, 4),
-                random.drawBoolean(0.5),
-                branched);
+                branched ? 4 : random.drawInteger(waitKind == null ? 1 : 2, 4),
+                waitKind == null && random.drawBoolean(0.5),
+                branched,
+                waitKind,
+                null);
         workflows.add(workflow);
         int step = workflow.firstStep();
         if (random.drawBoolean(0.25)) {
             gatedSteps.add(step);
+        }
+        if (waitKind != null && random.drawBoolean(0.5)) {
+            gatedSteps.add(step + Steps.WAITING_INDEX);
         }
         for (int count = random.drawInteger(0, 5); count > 0; count--) {
             if (random.drawBoolean(0.4)) {
