@@ -60,8 +60,11 @@ public record CredentialFiles(LabFile lab) {
 
     /** Reads the digests on each call, so that adding or revoking a token needs no restart. */
     public Optional<String> findTeam(String token) throws IOException {
-        TokenDigests digests = Json.decode(Files.readAllBytes(getFile(TOKEN_DIGESTS)), TokenDigests.class);
-        return Optional.ofNullable(digests.teamsByDigest().get(digestToken(token)));
+        return Optional.ofNullable(readTokenDigests().teamsByDigest().get(digestToken(token)));
+    }
+
+    TokenDigests readTokenDigests() throws IOException {
+        return Json.decode(Files.readAllBytes(getFile(TOKEN_DIGESTS)), TokenDigests.class);
     }
 
     public Path getClientFile(String team) {

@@ -1,5 +1,6 @@
 package dev.effectcert.lab.credentials;
 
+import dev.effectcert.evidence.stream.FileSync;
 import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabFile;
@@ -11,6 +12,7 @@ import dev.effectcert.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -101,7 +103,21 @@ public final class CredentialGenerator {
             writeJson(file, new ClientConfig(config.listApiUrls(), token, authorityPem));
             teamsByDigest.put(CredentialFiles.digestToken(token), team);
         }
+        retireClientFiles(files, teamsByDigest.values());
         writeJson(files.getFile(CredentialFiles.TOKEN_DIGESTS), new CredentialFiles.TokenDigests(teamsByDigest));
+    }
+
+    /** A removed team's file would make its token valid again if the name is added later. */
+    private static void retireClientFiles(CredentialFiles files, Collection<String> currentTeams) throws IOException {
+        if (Files.notExists(files.getFile(CredentialFiles.TOKEN_DIGESTS))) {
+            return;
+        }
+        for (String team : files.readTokenDigests().teamsByDigest().values()) {
+            Path file = files.getClientFile(team);
+            if (!currentTeams.contains(team) && Files.exists(file)) {
+                FileSync.replaceFile(file, file.resolveSibling(file.getFileName() + ".revoked"));
+            }
+        }
     }
 
     private static void writeJson(Path file, Record value) throws IOException {

@@ -3,6 +3,7 @@ package dev.effectcert.lab.credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.protocol.InvalidInputException;
 import java.io.IOException;
@@ -67,6 +68,23 @@ class CredentialGeneratorTest {
 
         CredentialGenerator.generateCredentials(lab);
         assertThat(readFiles()).isEqualTo(expectedContents);
+    }
+
+    @Test
+    void shouldKeepTheTokenOfARemovedTeamInvalidWhenItsNameReturns() throws IOException {
+        LabFile labWithTeam = LabFile.loadFile(Files.writeString(
+                directory.resolve("with-team.yaml"), Files.readString(lab.path()) + "teams: [red]\n"));
+        CredentialFiles files = new CredentialFiles(labWithTeam);
+        CredentialGenerator.generateCredentials(labWithTeam);
+        String oldToken = ClientConfig.loadFile(files.getClientFile("red")).token();
+
+        CredentialGenerator.generateCredentials(lab);
+        CredentialGenerator.generateCredentials(labWithTeam);
+
+        assertThat(files.findTeam(oldToken)).isEmpty();
+        assertThat(files.findTeam(
+                        ClientConfig.loadFile(files.getClientFile("red")).token()))
+                .hasValue("red");
     }
 
     @Test
