@@ -4,7 +4,9 @@ import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.TimeDuration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,17 +65,24 @@ final class ElectionTimeouts {
     }
 
     /** Ratis reads these fields at each use, but has no setter. A restart with other settings would need both peers. */
-    static void applyFactor(DivisionProperties properties, int factor) {
+    static void applyFactor(DivisionProperties properties, RaftProperties settings, int factor) {
+        // Until a member has seen its first leader, Ratis reads these two settings instead.
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, toDuration(INITIAL_MAX.multipliedBy(factor)));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, toDuration(INITIAL_MIN.multipliedBy(factor)));
         // Factors change by 2, so the minimum stays below the maximum between the two writes.
         setField(properties, "rpcTimeoutMin", INITIAL_MIN.multipliedBy(factor));
         setField(properties, "rpcTimeoutMax", INITIAL_MAX.multipliedBy(factor));
+    }
+
+    private static TimeDuration toDuration(Duration value) {
+        return TimeDuration.valueOf(value.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static void setField(DivisionProperties properties, String name, Duration value) {
         try {
             Field field = properties.getClass().getDeclaredField(name);
             field.setAccessible(true);
-            field.set(properties, TimeDuration.valueOf(value.toMillis(), TimeUnit.MILLISECONDS));
+            field.set(properties, toDuration(value));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis has no field " + name, e);
         }

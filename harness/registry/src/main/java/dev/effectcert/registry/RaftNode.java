@@ -58,7 +58,8 @@ final class RaftNode implements AutoCloseable {
         this.state = state;
         division = server.getDivision(GROUP.getGroupId());
         timeouts = new ElectionTimeouts(
-                factor -> ElectionTimeouts.applyFactor(division.properties(), factor), System.nanoTime());
+                factor -> ElectionTimeouts.applyFactor(division.properties(), server.getProperties(), factor),
+                System.nanoTime());
     }
 
     /** Loads the snapshot and the log, and throws if they are corrupt. */

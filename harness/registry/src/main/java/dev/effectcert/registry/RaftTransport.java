@@ -95,6 +95,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
         }
         long startNs = System.nanoTime();
         termBackup.saveTerm();
+        if (request.getPreVote()) {
+            termBackup.checkTermWritable();
+        }
         // Ratis ignores a voter that reports an empty log. The voter's guard makes that vote safe, and it may be
         // needed.
         return RequestVoteReplyProto.newBuilder()

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.stream.FileSync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 
 /**
@@ -34,6 +35,15 @@ final class TermBackup {
             writeFile(backupFile, content);
             savedContent = content;
         }
+    }
+
+    /** If Ratis cannot create this file for its next term, it remains a candidate and never asks for a vote again. */
+    void checkTermWritable() throws IOException {
+        Files.write(
+                termFile.resolveSibling("raft-meta.tmp"),
+                new byte[0],
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
     }
 
     void restoreLostTerm() throws IOException {

@@ -11,7 +11,9 @@ import dev.effectcert.transport.NoResponseException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,36 @@ class RegistryFaultTest {
         cluster.killMembers(leader);
 
         assertThat(client.publishVerdict(epoch, RUN_ID, FIRST_VERDICT)).isEqualTo(FIRST_VERDICT);
+    }
+
+    @Test
+    void shouldElectFirstLeaderAfterStartWhenEveryCallOutlastsTheInitialElectionTimeout() throws IOException {
+        cluster.killMembers(0, 1, 2);
+        Files.createFile(cluster.getDisk(0).resolveSibling(MemberMain.DELAY_FILE));
+        cluster.startMembers(0, 1, 2);
+
+        assertThat(client.getRun(RUN_ID)).isPresent();
+    }
+
+    @Test
+    void shouldElectLeaderOnceTheTermFilesCanBeCreatedAgain() throws IOException {
+        cluster.killMembers(0, 1, 2);
+        Path noVotesFile = Files.createFile(cluster.getDisk(0).resolveSibling(MemberMain.NO_VOTES_FILE));
+        cluster.startMembers(0, 1, 2);
+        List<Path> links = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            cluster.awaitStorageLoaded(index);
+            Path termFile = cluster.listFiles(index, "raft-meta").getFirst();
+            Path link = Files.createSymbolicLink(termFile.resolveSibling("link"), Path.of("absent", "file"));
+            links.add(Files.move(link, termFile.resolveSibling("raft-meta.tmp"), StandardCopyOption.ATOMIC_MOVE));
+        }
+        Files.delete(noVotesFile);
+        assertUnavailable();
+
+        for (Path link : links) {
+            Files.delete(link);
+        }
+        assertThat(client.getRun(RUN_ID)).isPresent();
     }
 
     @ParameterizedTest
