@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.TimeDuration;
 import org.slf4j.Logger;
@@ -65,8 +66,10 @@ final class ElectionTimeouts {
     }
 
     /** Ratis reads these fields at each use, but has no setter. A restart with other settings would need both peers. */
-    static void applyFactor(DivisionProperties properties, RaftProperties settings, int factor) {
-        // Until a member has seen its first leader, Ratis reads these two settings instead.
+    static void applyFactor(RaftServer.Division division, int factor) {
+        DivisionProperties properties = division.properties();
+        RaftProperties settings = division.getRaftServer().getProperties();
+        // Until a member's first candidacy ends, or it hears from a leader, Ratis reads these two settings instead.
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, toDuration(INITIAL_MAX.multipliedBy(factor)));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, toDuration(INITIAL_MIN.multipliedBy(factor)));
         // Factors change by 2, so the minimum stays below the maximum between the two writes.

@@ -57,9 +57,7 @@ final class RaftNode implements AutoCloseable {
         this.server = server;
         this.state = state;
         division = server.getDivision(GROUP.getGroupId());
-        timeouts = new ElectionTimeouts(
-                factor -> ElectionTimeouts.applyFactor(division.properties(), server.getProperties(), factor),
-                System.nanoTime());
+        timeouts = new ElectionTimeouts(factor -> ElectionTimeouts.applyFactor(division, factor), System.nanoTime());
     }
 
     /** Loads the snapshot and the log, and throws if they are corrupt. */

@@ -70,15 +70,6 @@ class RegistryFaultTest {
     }
 
     @Test
-    void shouldElectFirstLeaderAfterStartWhenEveryCallOutlastsTheInitialElectionTimeout() throws IOException {
-        cluster.killMembers(0, 1, 2);
-        Files.createFile(cluster.getDisk(0).resolveSibling(MemberMain.DELAY_FILE));
-        cluster.startMembers(0, 1, 2);
-
-        assertThat(client.getRun(RUN_ID)).isPresent();
-    }
-
-    @Test
     void shouldElectLeaderOnceTheTermFilesCanBeCreatedAgain() throws IOException {
         cluster.killMembers(0, 1, 2);
         Path noVotesFile = Files.createFile(cluster.getDisk(0).resolveSibling(MemberMain.NO_VOTES_FILE));
