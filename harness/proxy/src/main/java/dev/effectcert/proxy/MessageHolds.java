@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -32,7 +33,7 @@ final class MessageHolds implements Interception {
     private long connectionCount;
 
     /** Identifies the connection of a message. */
-    record Origin(int host, String target, long connectionId) {}
+    record Origin(int host, String target, OptionalInt peer, long connectionId) {}
 
     MessageHolds(EventLoop eventLoop, Recorder recorder) {
         this.eventLoop = eventLoop;
@@ -63,6 +64,7 @@ final class MessageHolds implements Interception {
         return new Origin(
                 host,
                 target instanceof LinkTarget.Service(String name) ? name : Message.PEER_TARGET,
+                target instanceof LinkTarget.Host(int peer) ? OptionalInt.of(peer) : OptionalInt.empty(),
                 ++connectionCount);
     }
 
@@ -73,6 +75,7 @@ final class MessageHolds implements Interception {
                 ++messageCount,
                 origin.host(),
                 origin.target(),
+                origin.peer(),
                 origin.connectionId(),
                 firstExchangeId + exchange.index(),
                 firstExchangeId + exchange.transactionIndex(),

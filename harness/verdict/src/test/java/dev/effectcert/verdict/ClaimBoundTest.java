@@ -154,4 +154,33 @@ class ClaimBoundTest {
         }
         script.assertRepeat(expected);
     }
+
+    /** Host A loses the step in a pause, and runs it again when that ends, just before host B does. */
+    @ParameterizedTest
+    @CsvSource({"true, EXPLAINED_REPEAT", "false, UNJUSTIFIED_REPEAT"})
+    void shouldLetAPausedHostLoseAGrantThatWasPushedToIt(boolean isPushed, Reason expected) {
+        StepScript script = RepeatScripts.scriptScenario()
+                .holdAtGate(A, "first", 5, 5)
+                .sendEffect(A, "first", 10)
+                .injectFault(PAUSE, A, 20, 6000)
+                .holdAtGate(B, "third", 4200, 4200)
+                .sendEffect(B, "third", 4205)
+                .holdAtGate(A, "second", 6010, 6010)
+                .sendEffect(A, "second", 6015);
+        if (isPushed) {
+            nameWorkflow(script, A, 2100, 0);
+        }
+        script.assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2100, 3010, UNDETERMINED_REPEAT", "500, 3010, UNJUSTIFIED_REPEAT", "2100, 4000, UNJUSTIFIED_REPEAT"})
+    void shouldNotFailAHostWhoseGrantAPausedPeerCanHaveKeptBack(long successorMs, long ownerMs, Reason expected) {
+        History.create(Guarantee.EFFECTIVELY_ONCE)
+                .scriptLoadStep()
+                .injectFault(PAUSE, History.C, 5, 3000)
+                .sendEffect(B, "second", successorMs)
+                .sendEffect(A, "first", ownerMs)
+                .assertRepeat(expected);
+    }
 }

@@ -15,7 +15,9 @@ import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
@@ -239,5 +241,25 @@ class LossMatcherTest {
                 .sendEffect(C, "third", thirdMs)
                 .sendEffect(B, "second", 9010)
                 .assertRepeat(expected);
+    }
+
+    /** A cell shows that a restarted host resends after {@code cellDelayMs}. The load's delivery follows its restart by 33 s. */
+    @ParameterizedTest
+    @CsvSource({"33000, EXPLAINED_REPEAT", "100, UNDETERMINED_REPEAT"})
+    void shouldAllowAnOutboxTheDelayThatACellShows(long cellDelayMs, Reason expected) {
+        StepScript script = scriptStep()
+                .injectFault(CRASH, A, 20, 3000)
+                .addEvent(25, new HostExited(A, 137, true))
+                .addEvent(2800, new HostStarting(RESTARTED_A))
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .sendEffect(RESTARTED_A, "first", 36_000);
+        PassingRun run = new PassingRun(script.history);
+
+        script.addEvent(0, new InCell(0, run.createAttempt(0, A, "saved")))
+                .addEvent(1000, new InCell(0, new HostReady(RESTARTED_A)))
+                .addEvent(1000 + cellDelayMs, new InCell(0, run.createAttempt(0, RESTARTED_A, "saved")));
+
+        assertThat(script.getRepeat().reason()).isEqualTo(expected);
     }
 }

@@ -1,6 +1,7 @@
 package dev.effectcert.proxy.message;
 
 import java.nio.charset.StandardCharsets;
+import java.util.OptionalInt;
 
 /**
  * One complete message between a host and a service or a peer. Its ids are unique within one proxy.
@@ -8,6 +9,7 @@ import java.nio.charset.StandardCharsets;
  * @param id increases in the order of arrival
  * @param host the host that opened the connection
  * @param target the name of the service, or {@link #PEER_TARGET}
+ * @param peer the host that accepted the connection, if {@code target} is a peer
  * @param exchangeId shared by a request and its reply
  * @param transactionId shared by the exchanges of one transaction; outside a transaction, the {@code exchangeId}
  * @param shape the statement, command or route, without ids and numbers. A reply has the shape of its request
@@ -19,6 +21,7 @@ public record Message(
         long id,
         int host,
         String target,
+        OptionalInt peer,
         long connectionId,
         long exchangeId,
         long transactionId,
@@ -30,6 +33,38 @@ public record Message(
         boolean isBlocked,
         String content) {
     public static final String PEER_TARGET = "peer";
+
+    /** Creates a message between a host and a service. */
+    public Message(
+            long id,
+            int host,
+            String target,
+            long connectionId,
+            long exchangeId,
+            long transactionId,
+            Protocol protocol,
+            Kind kind,
+            String shape,
+            Outcome outcome,
+            long arrivalTimeNs,
+            boolean isBlocked,
+            String content) {
+        this(
+                id,
+                host,
+                target,
+                OptionalInt.empty(),
+                connectionId,
+                exchangeId,
+                transactionId,
+                protocol,
+                kind,
+                shape,
+                outcome,
+                arrivalTimeNs,
+                isBlocked,
+                content);
+    }
 
     public enum Kind {
         /** From the host. It may have no reply, as an AMQP ack has none. */

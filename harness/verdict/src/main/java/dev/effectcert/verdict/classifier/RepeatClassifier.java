@@ -38,7 +38,7 @@ public final class RepeatClassifier {
         timeouts = EngineTimeouts.fromPlan(history.plan());
         traits = history.run().manifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
                 ? EngineTraits.fromHistory(history)
-                : new EngineTraits(false, false, false);
+                : new EngineTraits(false, false, false, 0);
     }
 
     /** Returns the one finding about the repeats of {@code step}, if it has any. */

@@ -6,6 +6,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -48,11 +49,22 @@ public final class ClaimBounds {
     /** Returns the latest bound of the records up to {@code timeNs}, or {@code timeNs} if there is none. */
     public long findLastBoundNs(PlannedWorkflow workflow, Sender sender, long timeNs) {
         LongArrayList bounds = boundsByWorkflow[workflow.index()];
-        return IntStream.iterate(0, index -> index < bounds.size(), index -> index + 3)
-                .filter(index -> bounds.getLong(index) == encodeSender(sender) && bounds.getLong(index + 2) <= timeNs)
+        return streamIndexes(bounds, sender)
+                .filter(index -> bounds.getLong(index + 2) <= timeNs)
                 .mapToLong(index -> bounds.getLong(index + 1))
                 .max()
                 .orElse(timeNs);
+    }
+
+    /** Streams the times at which the recorded messages reached the proxy. */
+    public LongStream streamArrivalsNs(PlannedWorkflow workflow, Sender sender) {
+        LongArrayList bounds = boundsByWorkflow[workflow.index()];
+        return streamIndexes(bounds, sender).mapToLong(index -> bounds.getLong(index + 2));
+    }
+
+    private static IntStream streamIndexes(LongArrayList bounds, Sender sender) {
+        return IntStream.iterate(0, index -> index < bounds.size(), index -> index + 3)
+                .filter(index -> bounds.getLong(index) == encodeSender(sender));
     }
 
     private long findEarliestNs(PlannedWorkflow workflow, Sender sender, int offset) {

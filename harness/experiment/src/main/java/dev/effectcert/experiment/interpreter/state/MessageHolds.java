@@ -21,6 +21,8 @@ public final class MessageHolds {
     /** By message id. The host may have restarted by the time of the release. */
     private final Map<Long, Sender> senders = new ConcurrentHashMap<>();
 
+    private final Map<Long, Sender> peers = new ConcurrentHashMap<>();
+
     public MessageHolds(Cell cell, IdleTraffic idleTraffic) {
         this.cell = cell;
         this.idleTraffic = idleTraffic;
@@ -33,6 +35,7 @@ public final class MessageHolds {
     /** Returns the decision that the interceptor must give for {@code message}. */
     public Decision holdMessage(Message message) {
         senders.put(message.id(), cell.getSender(message.host()));
+        message.peer().ifPresent(peer -> peers.put(message.id(), cell.getSender(peer)));
         return Decision.HOLD;
     }
 
@@ -43,13 +46,25 @@ public final class MessageHolds {
                 .thenAccept(releases -> releases.forEach(this::recordHold));
     }
 
+    /** A message between two hosts holds both: either can be the executor that waits for it. */
     private void recordHold(ReleasedMessage release) {
+        Message message = release.message();
+        boolean isRequest = message.kind() == Message.Kind.REQUEST;
+        Sender sender = Objects.requireNonNull(senders.remove(message.id()));
+        recordHoldOfHost(release, sender, isRequest);
+        Sender peer = peers.remove(message.id());
+        if (peer != null && !peer.equals(sender)) {
+            recordHoldOfHost(release, peer, !isRequest);
+        }
+    }
+
+    private void recordHoldOfHost(ReleasedMessage release, Sender sender, boolean fromHost) {
         Message message = release.message();
         Recorder recorder = cell.getRecorder();
         recorder.recordEvent(new MessageHeld(
-                Objects.requireNonNull(senders.remove(message.id())),
+                sender,
                 message.shape(),
-                message.kind() == Message.Kind.REQUEST,
+                fromHost,
                 isIdleTraffic(message),
                 release.blockedMessageCount(),
                 !release.isConnectionOpen(),

@@ -3,6 +3,7 @@ package dev.effectcert.verdict.classifier.ownership;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.history.Disturbance;
@@ -49,7 +50,7 @@ final class DisturbanceSelector {
         history.disturbances().forEachOfHost(executor.host(), agent, selector);
         claims.forEach(selector);
         history.links().forEachOfSender(executor, window, selector);
-        if (history.run().manifest().capabilities().contains(Capability.PEER_LINKS)) {
+        if (hasPeerLinks()) {
             streamPeerExits(executor).forEach(selector);
         }
         for (Recorded<Attempt> attempt : attempts) {
@@ -63,6 +64,43 @@ final class DisturbanceSelector {
                     .forEach(refusal -> addDisturbance(refusal, agent, window, selected));
         }
         return selected;
+    }
+
+    /** Lists the pauses and partitions of peers that ended just before {@code startNs}, and can have kept a grant back. */
+    List<Disturbance> selectPeerHolds(Sender executor, int agent, long startNs) {
+        if (certainty == Certainty.PROVEN || !hasPeerLinks()) {
+            return List.of();
+        }
+        return history.incarnations().listAll().stream()
+                .filter(peer -> peer.host() != executor.host())
+                .flatMap(peer -> history.disturbances()
+                        .streamForHost(peer.host(), history.incarnations().getAgent(peer))
+                        .filter(hold -> peer.equals(hold.sender())))
+                .filter(hold -> hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
+                .map(hold -> convertDisturbance(hold, agent))
+                .filter(hold -> Math.abs(startNs - hold.getEndNs()) <= timeouts.stallNs())
+                .map(hold -> new Disturbance(Kind.SERVICE_DELAY, executor, agent, hold.period(), hold.records()))
+                .toList();
+    }
+
+    /** Streams the part of each of the executor's pauses in which a grant can have been pushed to it. */
+    Stream<Disturbance> streamPushPeriods(Sender executor, List<Disturbance> disturbances) {
+        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
+        return disturbances.stream().filter(pause -> pause.kind() == Kind.PAUSE).flatMap(pause -> {
+            if (certainty == Certainty.POSSIBLE && hasPeerLinks()) {
+                return Stream.of(pause);
+            }
+            // The start of a pause is recorded early, and its end late.
+            TimeRange paused = pause.period().addMargin(-timeouts.stallNs() / 2);
+            return history.claimBounds()
+                    .streamArrivalsNs(workflow, executor)
+                    .filter(paused::containsTime)
+                    .mapToObj(arrivalNs -> pause.withPeriod(new TimeRange(pause.getStartNs(), arrivalNs)));
+        });
+    }
+
+    private boolean hasPeerLinks() {
+        return history.run().manifest().capabilities().contains(Capability.PEER_LINKS);
     }
 
     private void addDisturbance(Disturbance disturbance, int agent, TimeRange window, List<Disturbance> selected) {

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.history.Execution;
@@ -13,7 +14,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * What the run's controls and gates show of how the engine works.
@@ -21,8 +24,9 @@ import java.util.Set;
  * @param hasOutbox whether deliveries are relayed, or a restarted host sent what its earlier incarnation had produced
  * @param relaysDeliveries whether one host was the first to send what another host's body had produced
  * @param namesWorkflows whether the links of every executor of a control or a race first carried the workflow's id
+ * @param outboxDelayNs the longest time from a restart in a cell to the resend of an earlier incarnation's delivery
  */
-public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean namesWorkflows) {
+public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean namesWorkflows, long outboxDelayNs) {
     public static EngineTraits fromHistory(RunHistory history) {
         List<StepRecords> steps =
                 history.sample().streamCalibrationSteps(history).parallel().toList();
@@ -41,29 +45,39 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
                                         <= execution.start().timeNs()));
             }
         }
+        OptionalLong outboxDelayNs = measureOutboxDelayNs(history.log());
         return new EngineTraits(
-                showsOutboxInCell(history.log())
+                outboxDelayNs.isPresent()
                         || steps.stream()
                                 .flatMap(step -> step.getExecutions().stream())
                                 .anyMatch(execution -> isRelayed(execution) || isSentAfterRestart(execution)),
                 steps.stream().flatMap(step -> step.getExecutions().stream()).anyMatch(EngineTraits::isRelayed),
-                namings.equals(Set.of(true)));
+                namings.equals(Set.of(true)),
+                outboxDelayNs.orElse(0));
     }
 
     /** Only cells crash a host that is certain to await an ack, so the main deployment relies on them. */
-    private static boolean showsOutboxInCell(RunLog log) {
+    private static OptionalLong measureOutboxDelayNs(RunLog log) {
         record CellExecution(int cell, int step, String executionId) {}
-        Map<CellExecution, Sender> firstSenders = new HashMap<>();
+        record CellSender(int cell, Sender sender) {}
+        Map<CellExecution, Sender> lastSenders = new HashMap<>();
+        Map<CellSender, Long> readyTimesNs = new HashMap<>();
+        LongStream.Builder delaysNs = LongStream.builder();
         for (Recorded<InCell> envelope : log.listEvents(InCell.class)) {
-            if (envelope.event() instanceof InCell(int cell, Attempt attempt)) {
-                Sender first = firstSenders.computeIfAbsent(
-                        new CellExecution(cell, attempt.step(), attempt.executionId()), _ -> attempt.sender());
-                if (first.host() == attempt.sender().host() && !first.equals(attempt.sender())) {
-                    return true;
+            if (envelope.event() instanceof InCell(int cell, HostReady ready)) {
+                readyTimesNs.put(new CellSender(cell, ready.sender()), envelope.timeNs());
+            } else if (envelope.event() instanceof InCell(int cell, Attempt attempt)) {
+                Sender sender = attempt.sender();
+                CellExecution execution = new CellExecution(cell, attempt.step(), attempt.executionId());
+                Sender last = lastSenders.computeIfAbsent(execution, _ -> sender);
+                if (last.host() == sender.host() && !last.equals(sender)) {
+                    lastSenders.put(execution, sender);
+                    delaysNs.add(envelope.timeNs()
+                            - readyTimesNs.getOrDefault(new CellSender(cell, sender), envelope.timeNs()));
                 }
             }
         }
-        return false;
+        return delaysNs.build().max();
     }
 
     private static boolean isSentAfterRestart(Execution execution) {

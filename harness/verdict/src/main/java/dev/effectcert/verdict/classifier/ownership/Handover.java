@@ -57,8 +57,12 @@ record Handover(
                 .reduce(timeNs, Math::max);
     }
 
-    /** A displaced owner goes on once it can. One that shows later may have claimed the step after {@code loss}. */
-    boolean showsInTime(Loss loss) {
+    /**
+     * A displaced owner goes on once it can. One that shows later may have claimed the step after {@code loss}.
+     *
+     * @param outboxDelayNs how long the engine's outbox has been seen to wait after a restart
+     */
+    boolean showsInTime(Loss loss, long outboxDelayNs) {
         // A loss that waits for the owner's own gate to open says nothing about how late the owner was.
         long releaseNs =
                 Math.max(needsProof() ? claimNs : loss.timeNs(), loss.cause().getEndNs());
@@ -73,7 +77,8 @@ record Handover(
         long limitNs = wasIntercepted ? timeouts.getSettlementNs() / 2 : timeouts.stallNs();
         return owner.attemptTimesNs().isEmpty()
                 || mayBeReconnecting
-                || owner.measureIdleNs(releaseNs) <= (owner.isInferred() ? timeouts.recoveryNs() : limitNs);
+                || owner.measureIdleNs(releaseNs)
+                        <= (owner.isInferred() ? outboxDelayNs + timeouts.recoveryNs() : limitNs);
     }
 
     /** Creates a loss at {@code timeNs}, or at the claim if that is later. */

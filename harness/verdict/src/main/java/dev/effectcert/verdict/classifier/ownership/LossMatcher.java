@@ -42,6 +42,7 @@ public final class LossMatcher {
     private final List<Ownership> order = new ArrayList<>();
     private final List<Loss> losses = new ArrayList<>();
     private final boolean hasTooManyExecutions;
+    private long outboxDelayNs;
     private long remainingTries;
     private long ruleCost;
     private boolean isCutShort;
@@ -58,6 +59,7 @@ public final class LossMatcher {
     /** Returns one loss for each repeat. A search that is cut short proves nothing, and leaves a match possible. */
     public Optional<Match> matchRepeats(EngineTraits traits) {
         List<List<Ownership>> executions = builder.listExecutions(traits, MAX_EXECUTIONS);
+        outboxDelayNs = traits.outboxDelayNs();
         long ownershipCount = executions.stream().mapToLong(List::size).sum();
         remainingTries = Math.min(MAX_TRIES, MAX_TRIES_PER_OWNERSHIP * ownershipCount);
         isUndisturbed = executions.stream().flatMap(List::stream).noneMatch(this::mayBeLost);
@@ -228,7 +230,7 @@ public final class LossMatcher {
                 .filter(loss -> loss.timeNs() <= limitNs && losses.stream().noneMatch(loss::isUsedUpBy))
                 // A late start leaves doubt, unless the same disturbance is to end a second execution of that process.
                 .filter(loss -> (!handover.needsProof() && losses.stream().noneMatch(loss::overlapsLoss))
-                        || handover.showsInTime(loss))
+                        || handover.showsInTime(loss, outboxDelayNs))
                 .toList();
     }
 }

@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  * @param attemptTimesNs ascending; empty for an abandoned step
  * @param heldMessages all that an experiment held of the executor, even those that {@code disturbances} leaves out
  * @param disturbances all that touched the executor, its agent, the services or the execution's attempts
- * @param longPolls those of the executor from {@code earliestClaimNs} to {@code startNs}
+ * @param longPolls those of the executor from {@code earliestClaimNs} to {@code startNs}, and the periods in which a
+ *     grant can have been on its way to the executor without a request
  */
 record Ownership(
         Sender executor,

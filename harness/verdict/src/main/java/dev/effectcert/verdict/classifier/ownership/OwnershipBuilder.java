@@ -220,9 +220,15 @@ final class OwnershipBuilder {
         attempts.forEach(attempt -> attemptTimesNs.add(selectStartNs(attempt, agent)));
         attemptTimesNs.sort(null);
         long earliestClaimNs = Math.max(claimNs, findRetryBoundNs(start, claimNs, agent, disturbances));
+        List<Disturbance> peerHolds = selector.selectPeerHolds(executor, agent, startNs);
         if (namesWorkflows) {
-            earliestClaimNs = Math.max(earliestClaimNs, findClaimBoundNs(namedNs, startNs, disturbances));
+            List<Disturbance> delays =
+                    Stream.concat(disturbances.stream(), peerHolds.stream()).toList();
+            earliestClaimNs = Math.max(earliestClaimNs, findClaimBoundNs(namedNs, startNs, delays));
         }
+        List<Disturbance> longPolls = new ArrayList<>(history.links().listLongPolls(executor, claimNs, startNs));
+        longPolls.addAll(peerHolds);
+        selector.streamPushPeriods(executor, disturbances).forEach(longPolls::add);
         return new Ownership(
                 executor,
                 agent,
@@ -241,7 +247,7 @@ final class OwnershipBuilder {
                 attemptTimesNs,
                 heldMessages,
                 disturbances,
-                history.links().listLongPolls(executor, claimNs, startNs));
+                longPolls);
     }
 
     private long findGateOpeningNs(List<Recorded<Attempt>> attempts, int agent) {
