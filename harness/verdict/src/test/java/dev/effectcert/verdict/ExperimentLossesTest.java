@@ -18,11 +18,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -281,6 +283,31 @@ class ExperimentLossesTest {
                 .addEvent(20, new ConnectionsReset(A, 1, 0))
                 .completeWorkflow(completionMs)
                 .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3000, 3010, 9000, EXPLAINED_REPEAT",
+        "3000, 3010, 1000, UNDETERMINED_REPEAT",
+        "3000, 3600, 9000, UNDETERMINED_REPEAT",
+        "1500, 1510, 9000, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainARepeatByAConnectionThatItsHostClosedOnlyAfterALongHold(
+            long pauseEndMs, long closeMs, long ageMs, Reason expected) {
+        scriptStepOfConnection()
+                .holdAtGate(A, "first", 5, 30)
+                .injectFault(Fault.Kind.PAUSE, A, 20, pauseEndMs)
+                .addEvent(closeMs, new ConnectionClosedByHost(A, ageMs * 1_000_000))
+                .sendEffect(A, "first", 3700)
+                .sendEffect(B, "second", 3800)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldFailARepeatAfterAnUndisturbedHostClosedItsOwnConnection() {
+        scriptConnectionOwnership()
+                .addEvent(2000, new ConnectionClosedByHost(A, 9_000_000_000L))
+                .assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
     @Test

@@ -76,6 +76,9 @@ public sealed interface HostEvent extends Event {
      */
     record ConnectionClosed(Sender sender, boolean requestPending, boolean dataUnanswered) implements HostEvent {}
 
+    /** The host itself closed a connection to a service or a peer that had been open for {@code ageNs}, and not briefly. */
+    record ConnectionClosedByHost(Sender sender, long ageNs) implements HostEvent {}
+
     /**
      * An experiment reset {@code connectionCount} connections of the host to services or peers, within the {@code
      * durationNs} before this record. Dropping a message resets one.

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ObservedRequest;
 import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
@@ -140,7 +141,8 @@ public final class CellHistories {
     /** Every long poll is a delay, so a delay is shown only if it is cited. */
     private static boolean isContext(Event event) {
         return switch (event) {
-            case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _ -> false;
+            case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _, ConnectionClosedByHost _ ->
+                false;
             case FaultEvent _, HostEvent _, ExperimentEvent _, AgentStalled _ -> true;
             default -> false;
         };

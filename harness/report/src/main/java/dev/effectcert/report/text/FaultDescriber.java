@@ -13,6 +13,7 @@ import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
@@ -110,6 +111,12 @@ final class FaultDescriber {
                                 + (closed.requestPending()
                                         ? "a connection with an unanswered request"
                                         : "an idle connection"));
+            case ConnectionClosedByHost closed ->
+                new EventText(
+                        closed.sender(),
+                        Kind.FAULT,
+                        "closed",
+                        "closed a connection that had been open for " + formatNanos(closed.ageNs()));
             case ConnectionsReset reset ->
                 new EventText(
                         reset.sender(),

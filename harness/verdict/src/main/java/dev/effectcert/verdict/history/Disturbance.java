@@ -38,7 +38,7 @@ public record Disturbance(
         SERVICES_DOWN("a service outage"),
         BROKEN_LINK("a connection that the harness reset"),
         CLOSED_LINK("a connection that a service or a peer closed"),
-        CLOSED_HOLD("a connection that was closed while the harness held its message"),
+        CLOSED_HOLD("a connection that was closed while the harness held its traffic"),
         /** The engine has peer links and no service, so its hosts keep their state on each other. */
         PEER_EXIT("the exit of a peer"),
         PAUSE("a pause of %s"),

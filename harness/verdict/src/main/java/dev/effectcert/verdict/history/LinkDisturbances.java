@@ -2,6 +2,7 @@ package dev.effectcert.verdict.history;
 
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,6 +38,9 @@ public final class LinkDisturbances {
         stallNs = plan.getStallThreshold().toNanos();
         addWaits(plan, log, disturbances);
         addClosedConnections(plan, log, clocks, disturbances);
+        if (plan.getManifest().hasConnectionOwnership()) {
+            addTimedOutConnections(plan, log, disturbances);
+        }
         for (Recorded<StatusDelayed> delay : log.listEvents(StatusDelayed.class)) {
             addDisturbance(Disturbance.createMeasured(
                     Kind.STATUS_DELAY,
@@ -141,6 +146,34 @@ public final class LinkDisturbances {
                         closure,
                         stallNs / Disturbance.RECORD_DELAY_DIVISOR));
             }
+        }
+    }
+
+    /**
+     * A host may close a connection whose heartbeats the harness has held, and so lose the steps that it owns through it.
+     * One hold is one loss, however many connections either side closes.
+     */
+    private void addTimedOutConnections(Plan plan, RunLog log, Disturbances disturbances) {
+        long timeoutNs =
+                Plan.listTimeouts(plan.getManifest().timings()).getLast().toNanos();
+        Set<List<RecordId>> usedHolds = new HashSet<>();
+        for (Recorded<ConnectionClosedByHost> closure : log.listEvents(ConnectionClosedByHost.class)) {
+            Sender sender = closure.event().sender();
+            long openedNs = closure.timeNs() - closure.event().ageNs();
+            disturbances
+                    .streamForHost(sender.host(), closure.getAgent())
+                    .filter(hold -> hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
+                    .filter(hold -> sender.equals(hold.sender()))
+                    .filter(hold -> hold.period().getLengthNs() >= timeoutNs && openedNs <= hold.getStartNs())
+                    .filter(hold -> new TimeRange(hold.getStartNs() + timeoutNs / 2, hold.getEndNs() + stallNs)
+                            .containsTime(closure.timeNs()))
+                    .findFirst()
+                    .filter(hold -> streamForSender(sender)
+                            .noneMatch(other -> other.kind() == Kind.CLOSED_LINK
+                                    && other.period().overlapsRange(hold.period())))
+                    .filter(hold -> usedHolds.add(hold.records()))
+                    .ifPresent(_ -> addDisturbance(Disturbance.createMeasured(
+                            Kind.CLOSED_HOLD, sender, closure, stallNs / Disturbance.RECORD_DELAY_DIVISOR)));
         }
     }
 
