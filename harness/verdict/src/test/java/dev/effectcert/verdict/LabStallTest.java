@@ -7,8 +7,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
+import dev.effectcert.evidence.event.RunEvent.AgentDropped;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +70,17 @@ class LabStallTest {
         script.history.removeEvents(WorkflowCompleted.class, event -> event.workflow() == workflow);
 
         assertThat(script.history.judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+    }
+
+    @Test
+    void shouldIgnoreALongStallOfADroppedAgent() {
+        History withCellAgent = CellScript.createHistory(Guarantee.EXACTLY_ONCE, 1);
+        withCellAgent
+                .addEvents(30_000, 2, new AgentStalled(MILLISECONDS.toNanos(30_000)))
+                .addEvents(31_000, 0, new AgentDropped(2))
+                .removeEvents(WorkflowCompleted.class, event -> event.workflow() == 0);
+
+        assertThat(withCellAgent.judgeReasons()).containsEntry(Requirement.NO_LOST_EFFECT, Reason.WORKFLOW_UNFINISHED);
     }
 
     @Test

@@ -35,6 +35,8 @@ final class HarnessStalls {
                                         stall.event().durationNs())))
                 .flatMap(stalls -> stalls)
                 .filter(stall -> stall.durationNs() >= thresholdNs)
+                // No finding of a dropped agent can block the run.
+                .filter(stall -> !history.isDropped(stall.record().getAgent()))
                 .findFirst()
                 .map(stall -> describeStall(stall.record(), stall.action(), stall.durationNs()));
     }
