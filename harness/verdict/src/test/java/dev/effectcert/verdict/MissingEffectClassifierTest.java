@@ -8,6 +8,7 @@ import static dev.effectcert.verdict.Reason.LOST_EFFECT;
 import static dev.effectcert.verdict.Requirement.DELIVERY_WORKS;
 import static dev.effectcert.verdict.Requirement.NO_LOST_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
@@ -15,6 +16,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -112,6 +114,43 @@ class MissingEffectClassifierTest {
         script.stallHost(owner, -900, -10).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
         script.stallHost(owner, -1400, -900).assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
         script.stallAgent(-2000, -10).assertReasons(NO_LOST_EFFECT, Reason.HARNESS_STALLED);
+    }
+
+    @Test
+    void shouldExcuseAnAbandonedStepOnlyByTheLossOfAHostThatHadItsWorkflow() {
+        var script = showIds(abandonUntil(50)).injectFault(CRASH, REMOTE, 10, 3000);
+        script.assertReasons(NO_LOST_EFFECT, Reason.UNDETERMINED_LOSS);
+
+        PlannedWorkflow workflow = script.history.plan.getWorkflowOfStep(script.step);
+        script.history.addEvents(1, History.getAgent(REMOTE), new WorkflowNamed(workflow.index(), REMOTE, 0));
+        script.assertReasons(NO_LOST_EFFECT);
+        showIds(abandonUntil(50))
+                .injectFault(CRASH, new Sender(workflow.host(), 1), 10, 3000)
+                .assertReasons(NO_LOST_EFFECT);
+    }
+
+    /** The crashed host can have claimed the step by a key of the engine's own, which leaves no record. */
+    @Test
+    void knownIssueLossOfAnyHostExcusesAStepThatASharedQueueAbandoned() {
+        var script = showIds(abandonUntil(50)).injectFault(CRASH, REMOTE, 10, 3000);
+        script.addEvent(History.SETUP_MS + 20, new PassingRun(script.history).createAttempt(1, History.C, "first"));
+
+        assertThatThrownBy(() -> assertThat(script.listFindings(NO_LOST_EFFECT))
+                        .as("the abandonment beside an unrelated crash")
+                        .isNotEmpty())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("the abandonment beside an unrelated crash");
+    }
+
+    /** Makes the executor of each control and race name its workflow first. */
+    private static StepScript showIds(StepScript script) {
+        script.history.plan.getWorkflows().stream()
+                .filter(workflow -> workflow.purpose() != PlannedWorkflow.Purpose.LOAD)
+                .forEach(workflow -> script.history.addEvents(
+                        History.SETUP_MS,
+                        workflow.group(),
+                        new WorkflowNamed(workflow.index(), new Sender(workflow.host() ^ 1, 1), 0)));
+        return script;
     }
 
     /** The previous step's effect arrives at time 0. */

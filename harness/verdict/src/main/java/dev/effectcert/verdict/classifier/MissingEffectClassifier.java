@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what a missing effect in a completed workflow means. The judging thread owns it. */
 public final class MissingEffectClassifier {
@@ -39,6 +40,9 @@ public final class MissingEffectClassifier {
 
     /** The other abandoned steps that it may have failed, each with the reason of the doubt. */
     private final NavigableMap<Integer, Reason> doubtsByStep = new TreeMap<>();
+
+    /** Created on demand, because only an at-most-once engine needs it. */
+    private @Nullable WorkflowOwners owners;
 
     /**
      * Creates the classifier.
@@ -173,8 +177,11 @@ public final class MissingEffectClassifier {
 
     private Optional<Finding> classifyAbandonment(
             StepRecords step, Recorded<?> opening, Recorded<?> end, List<RecordId> records) {
+        if (owners == null) {
+            owners = new WorkflowOwners(history);
+        }
         if (new LossMatcher(history, timeouts, step, Certainty.PROVEN)
-                .matchAbandonment(opening, end)
+                .matchAbandonment(opening, end, owners.selectCandidates(step, opening))
                 .isPresent()) {
             return Optional.empty();
         }
