@@ -42,6 +42,13 @@ class DeliveryFailuresTest {
     }
 
     @Test
+    void shouldLetAnAtMostOnceEngineEndItsWorkflowAfterOneMissingAck() {
+        var script = scriptAbandonment(Guarantee.AT_MOST_ONCE, Purpose.SCENARIO).sendEffect(A, "first", 10);
+        script.assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        script.delayAck(A, CONNECTION_CLOSED, 10, 1010).assertReasons(NO_LOST_EFFECT);
+    }
+
+    @Test
     void shouldFailAnEffectThatIsMissingWithoutAReport() {
         var script = timeOutTwice(scriptAbandonment());
         script.stallAgent(0, 3000).completeWorkflow(5000, script.step).assertReasons(NO_LOST_EFFECT, LOST_EFFECT);

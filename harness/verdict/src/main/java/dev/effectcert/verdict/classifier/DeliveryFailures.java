@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.classifier.ownership.EngineTimeouts;
 import dev.effectcert.verdict.history.Clocks;
@@ -28,12 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the receiver gave an engine cause to abandon one step: a refusal or two missing acks, which no
- * acknowledged attempt followed.
+ * acknowledged attempt followed. Under at-most-once, one missing ack suffices.
  */
 final class DeliveryFailures {
-    /** A crash leaves one attempt without an ack, so only a second one shows that the engine retried and gave up. */
-    private static final int MIN_MISSING_ACK_COUNT = 2;
-
     private static final Set<Kind> LAB_DELAYS = Set.of(Kind.AGENT_STALL, Kind.LATE_ACK, Kind.WITNESS_PARTITION);
     private static final Set<Kind> HOST_DELAYS = Set.of(Kind.HOST_STALL, Kind.PAUSE);
 
@@ -46,6 +44,7 @@ final class DeliveryFailures {
     private final StepRecords step;
     private final Recorded<?> completion;
     private final Map<RecordId, Disturbance> anomalies;
+    private final int minFailureCount;
 
     DeliveryFailures(RunHistory history, EngineTimeouts timeouts, StepRecords step, Recorded<?> completion) {
         this.history = history;
@@ -54,11 +53,13 @@ final class DeliveryFailures {
         this.completion = completion;
         clocks = history.clocks();
         anomalies = step.indexAckAnomalies();
+        // A crash leaves one attempt without an ack, and only an at-most-once engine may give up after that.
+        minFailureCount = history.run().manifest().guarantee() == Guarantee.AT_MOST_ONCE ? 1 : 2;
     }
 
     /** Returns whether facts alone show the failure. */
     boolean isProven() {
-        return countFailures(this::isAckMissing, _ -> false) >= MIN_MISSING_ACK_COUNT;
+        return countFailures(this::isAckMissing, _ -> false) >= minFailureCount;
     }
 
     /**
@@ -78,13 +79,13 @@ final class DeliveryFailures {
                         .mapToLong(sender -> countUnrecordedAttempts(sender, opening, workflowWaits))
                         .max()
                         .orElse(0);
-        if (labFailureCount >= MIN_MISSING_ACK_COUNT) {
+        if (labFailureCount >= minFailureCount) {
             return Optional.of(Reason.HARNESS_STALLED);
         }
         long failureCount = countFailures(
                 attempt -> mayLackAck(attempt, kind -> LAB_DELAYS.contains(kind) || HOST_DELAYS.contains(kind)),
                 this::mayBeDisplaced);
-        return failureCount >= MIN_MISSING_ACK_COUNT ? Optional.of(Reason.UNDETERMINED_LOSS) : Optional.empty();
+        return failureCount >= minFailureCount ? Optional.of(Reason.UNDETERMINED_LOSS) : Optional.empty();
     }
 
     /** Counts the failures that no acknowledged attempt followed. A refusal suffices alone. */
@@ -104,7 +105,7 @@ final class DeliveryFailures {
                 step.listEvents(AttemptRefused.class).stream(),
                 failed.stream().filter(attempt -> hasAnomaly(attempt, ack -> ack.outcome() == AckOutcome.DROPPED)));
         return refusals.anyMatch(isFinal)
-                ? MIN_MISSING_ACK_COUNT
+                ? minFailureCount
                 : failed.stream().filter(isFinal).count();
     }
 

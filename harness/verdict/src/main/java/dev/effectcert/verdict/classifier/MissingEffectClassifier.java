@@ -131,7 +131,7 @@ public final class MissingEffectClassifier {
                 .map(doubt -> Finding.createForStep(
                         doubt.getValue(),
                         step,
-                        "was abandoned without an effect, and two attempts of step " + doubt.getKey()
+                        "was abandoned without an effect, and the attempts of step " + doubt.getKey()
                                 + " may have had no ack in time",
                         records));
     }
