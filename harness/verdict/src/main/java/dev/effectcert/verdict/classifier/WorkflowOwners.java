@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.classifier;
 
+import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
@@ -41,12 +42,14 @@ final class WorkflowOwners {
 
     /**
      * Selects the hosts that the records connect with {@code step}. A host can claim from a shared queue, and claim a
-     * workflow's first step, by a key of the engine's own, so every host counts then.
+     * retry or a workflow's first step, by a key of the engine's own, so every host counts then.
      *
      * @param opening the first attempt of the last step before it that was not abandoned, or else the submission
      */
     Predicate<Sender> selectCandidates(StepRecords step, Recorded<?> opening) {
-        if (!areOwnersVisible || !(opening.event() instanceof Attempt previous)) {
+        if (!areOwnersVisible
+                || !step.listEvents(BodyFailed.class).isEmpty()
+                || !(opening.event() instanceof Attempt previous)) {
             return _ -> true;
         }
         return sender -> sender.equals(previous.sender())
