@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,13 @@ class CellsTest {
                 .hasSizeLessThanOrEqualTo(6)
                 .map(CellEvidence::getAgent)
                 .contains(0, 1);
+        assertThat(cells.stream()
+                        .flatMap(cell -> cell.getRecords().stream())
+                        .flatMap(record -> record.event() instanceof RequestsProfiled profile
+                                ? profile.promptShapes().stream()
+                                : Stream.empty()))
+                .as("the requests of a submission are profiled")
+                .contains("CREATEWORKFLOW");
         assertThat(output.resolve("logs/cell-0-host-2.log")).exists();
     }
 }

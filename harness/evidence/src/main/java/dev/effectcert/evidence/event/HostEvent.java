@@ -58,7 +58,8 @@ public sealed interface HostEvent extends Event {
     record StatusDelayed(Sender sender, long durationNs) implements HostEvent {}
 
     /**
-     * How the services answered the host while it was held at the gate of {@code step}, under no fault.
+     * How the services answered the host under no fault, from its hold at the gate of {@code step} or from the
+     * submission of that step's workflow. The latter kind has no {@code waitingShapes}.
      *
      * @param promptShapes the framed shapes that occurred, and of which no request waited for {@link
      *     dev.effectcert.plan.Plan#getServiceDelayThreshold}

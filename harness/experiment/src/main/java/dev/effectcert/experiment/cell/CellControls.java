@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The fault-free workflows of a cell, each held at a gate. They show the judge whether this engine's traffic names its
@@ -35,6 +36,13 @@ final class CellControls implements CellListener {
     /** Must be the cell's listener. {@code awaitWorkflows} blocks until the submitted workflows have ended. */
     void runControls(CellWorkflows workflows, Deployment deployment, Timings timings, Runnable awaitWorkflows) {
         List<CellWorkflow> controls = declareControls(workflows);
+        // A submission or a claim can wait for a lock that a held transaction owns, so their requests are profiled too.
+        List<RequestProfile> submissionProfiles = IntStream.range(0, WORKFLOW_COUNT)
+                .mapToObj(index -> deployment
+                        .getHost(index)
+                        .getMonitor()
+                        .startProfile(controls.get(index).firstStep()))
+                .toList();
         for (int index = 0; index < WORKFLOW_COUNT; index++) {
             workflows.submitWorkflow(controls.get(index), deployment.getHost(index));
         }
@@ -52,6 +60,7 @@ final class CellControls implements CellListener {
         heldGates.forEach(gate -> gate.response().sendResponse());
         awaitWorkflows.run();
         profiles.forEach(RequestProfile::recordProfile);
+        submissionProfiles.forEach(RequestProfile::recordProfile);
     }
 
     @Override
