@@ -1,0 +1,14 @@
+# An engine whose ack timeout never expired passed
+
+**Found by** a reading of the journal and the manual (J18, D16). The Redis template with a real timeout of 60 s and a declared one of 1 s passed `quick` under 0.3.0.
+
+**Cause.** The withheld ack ended at the experiment's timeout, or as soon as the workflow was complete, by closing the connection. The engine then took its path for a closed connection.
+
+**Fix.** A completion ends the hold only after a retry. If the sender has neither closed, retried nor continued when the hold times out, later than `ackTimeout` and `redeliveryHorizon`, the run is `blocked` as
+`ack-timeout-not-observed`. The same build now gets that.
+
+**Open.** An `executionId` that is derived from the step hides the repeats of ungated steps, unless a gated step runs twice. A correct engine's first run may be named by the step and a run number, and looks the same. A `takeoverTimeout`
+that is declared too low lets shorter faults explain a repeat, but an engine that repeats then behaves exactly like one with that lease.
+
+**Tests.** `WithholdAckTest`, `ManifestContradictionTest`, with `knownIssueExecutionIdDerivedFromTheStepHidesAnUngatedRepeat`.
+**Cost:** an engine that never reads its ack and keeps the connection open makes these experiments last for `recoveryDeadline`.
