@@ -19,8 +19,6 @@ final class FaultSequences {
     private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);
     private static final Point SECOND_GATE = Point.atStep(Kind.GATE, 1);
     private static final Point SECOND_EFFECT = Point.atStep(Kind.EFFECT, 1);
-    private static final Point THIRD_EFFECT = Point.atStep(Kind.EFFECT, 2);
-    private static final WorkflowShape THREE_STEPS = new WorkflowShape(3, /* branched= */ false, 0, 2, 0);
     private static final Injection SLOW_FIRST_STEP = new Injection(FIRST_GATE, ActionKind.HOLD_STEP, COMPLETION);
 
     private final Manifest manifest;
@@ -49,12 +47,18 @@ final class FaultSequences {
                         streamResubmissions())
                 .flatMap(sequences -> sequences)
                 .map(faults -> new Experiment(
-                        faults.getLast().point().equals(THIRD_EFFECT) ? THREE_STEPS : WorkflowShape.TWO_STEPS,
+                        chooseShape(faults.getLast().point()),
                         faults.getFirst().point().computeLatestGate() > 0
                                 ? Precondition.SETTLED_STEP
                                 : Precondition.NONE,
                         faults))
                 .toList();
+    }
+
+    private static WorkflowShape chooseShape(Point lastPoint) {
+        return lastPoint.kind() == Kind.EFFECT && lastPoint.step() > 1
+                ? new WorkflowShape(lastPoint.step() + 1, /* branched= */ false, 0, lastPoint.step(), 0)
+                : WorkflowShape.TWO_STEPS;
     }
 
     private Stream<ActionKind> streamDisplacements() {
@@ -63,7 +67,7 @@ final class FaultSequences {
 
     /**
      * The third host stays down, so the workflow returns to its displaced owner: either while the owner still runs step 0, or
-     * once a successor has settled that step or the next one too.
+     * once a successor has settled that step or later ones too. The owner may have claimed step 1, but not step 2.
      */
     private Stream<List<Injection>> streamReturnsToOwner(ActionKind displacement) {
         Injection otherHostDown = new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, COMPLETION);
@@ -75,7 +79,7 @@ final class FaultSequences {
                         new Injection(FIRST_GATE, ActionKind.CRASH_HOST, SUCCESSOR_AT_GATE),
                         SLOW_FIRST_STEP)),
                 Stream.of(FIRST_GATE, FIRST_EFFECT)
-                        .flatMap(point -> Stream.of(1, 2)
+                        .flatMap(point -> Stream.of(1, 2, 3)
                                 .map(lastStep -> List.of(
                                         new Injection(point, displacement, NEXT_STEP_AT_GATE),
                                         otherHostDown,

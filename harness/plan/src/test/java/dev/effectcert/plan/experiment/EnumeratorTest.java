@@ -249,6 +249,15 @@ class EnumeratorTest {
     }
 
     @Test
+    void shouldReturnWorkflowAfterSuccessorHasSettledStepThatTheOwnerCannotHaveClaimed() {
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0))
+                .filteredOn(experiment ->
+                        experiment.injections().getLast().point().equals(Point.atStep(Point.Kind.EFFECT, 3)))
+                .hasSize(4)
+                .allMatch(experiment -> experiment.workflow().equals(new WorkflowShape(4, false, 0, 3, 0)));
+    }
+
+    @Test
     void shouldKeepStoredFormAndDescription() {
         Experiment experiment = TRACE.base()
                 .withInjections(List.of(new Injection(CLAIM, ActionKind.DELAY_MESSAGE, Release.NEXT_STEP_AT_GATE)));
