@@ -88,6 +88,10 @@ final class ActiveInjection {
         return isApplying() || successorAck != null || (!isHealed() && action.holdsGates());
     }
 
+    boolean isHealing() {
+        return state == State.HEALING;
+    }
+
     boolean isHealed() {
         return state == State.OBSERVING || isFinished();
     }

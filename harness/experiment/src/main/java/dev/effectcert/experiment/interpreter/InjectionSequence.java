@@ -45,6 +45,13 @@ final class InjectionSequence {
                         .anyMatch(injection -> injection.point().equals(point));
     }
 
+    /** Returns whether the fault of {@code sender} is released. It then runs again before its health check shows that. */
+    boolean isHealing(Sender sender) {
+        return started.stream()
+                .anyMatch(injection ->
+                        injection.isHealing() && injection.getSender().equals(sender));
+    }
+
     boolean isApplying() {
         return !started.isEmpty() && started.getLast().isApplying();
     }

@@ -213,13 +213,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
         passEffect(new StoredEffect(attempt, ack, new Stopwatch(cell.getRecorder())));
     }
 
-    /** A successor can send before the previous fault is confirmed, or before its own restart is. Its ack then waits briefly. */
+    /** A successor can send before the previous fault is confirmed, and any host before its own restart or healing is. Its ack then waits briefly. */
     private void passEffect(StoredEffect effect) {
         Attempt attempt = effect.attempt();
         PendingResponse ack = effect.ack();
         Point point = Point.atStep(
                 Point.Kind.EFFECT, attempt.step() - workflow.getDeclaration().firstStep());
-        if (injections.awaitsSuccessor(point, attempt.sender())
+        boolean isOwnerResuming = isAwaited(point) && injections.isHealing(attempt.sender());
+        if ((isOwnerResuming || injections.awaitsSuccessor(point, attempt.sender()))
                 && !(isAwaited(point) && cell.isHostAvailable(attempt.sender().host()))
                 && !effect.age().hasReached(times.getSettleTime())) {
             earlyEffects.add(effect);
@@ -273,9 +274,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
                     !workflow.listHeldGates().isEmpty()));
         }
         // A host can be under one fault only, so a second fault waits for another host, or for the healing.
-        // A slow step is no fault of its host, which may recover a step before it is ready.
+        // A slow step is no fault of its host, which may recover a step before it is ready. Nor is a refusal.
         boolean isHostFree = injections.countApplied() == 0
                 || injections.isNextAction(ActionKind.HOLD_STEP)
+                || (points.getFirst().kind() == Point.Kind.ATTEMPT && injections.isHealing(trigger.sender()))
                 || cell.isHostAvailable(trigger.sender().host());
         return isHostFree && points.stream().anyMatch(this::isAwaited)
                 ? Optional.of(startInjection(trigger))

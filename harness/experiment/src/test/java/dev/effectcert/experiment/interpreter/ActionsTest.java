@@ -344,6 +344,37 @@ class ActionsTest {
     }
 
     @Test
+    void shouldRefuseTheAttemptOfAResumedOwnerBeforeItsHealthCheck() {
+        FakeCell cell = resumeDisplacedOwner(new Injection(ATTEMPT, ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE));
+
+        assertThat(cell.sendAttempt(1, 0)).isPresent();
+    }
+
+    @Test
+    void shouldKeepTheEffectOfAResumedOwnerForTheNextFault() {
+        FakeCell cell = resumeDisplacedOwner(new Injection(EFFECT, ActionKind.CRASH_HOST, Release.AT_ONCE));
+
+        cell.storeEffect(1, 0);
+        cell.advanceClock(20);
+        cell.faultHealing.complete(true);
+        cell.advanceClock(20);
+
+        assertThat(cell.calls).contains("crash 1");
+    }
+
+    /** Host 1 is released from its pause, but is not yet available. */
+    private static FakeCell resumeDisplacedOwner(Injection nextFault) {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.PAUSE_HOST, Release.SUCCESSOR_AT_GATE), nextFault);
+        cell.faultHealing = new CompletableFuture<>();
+        cell.enterGate(1, 0);
+        cell.advanceClock(2500);
+        cell.enterGate(2, 0);
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("heal pause 1");
+        return cell;
+    }
+
+    @Test
     void shouldSubmitOnlyOnceEveryWorkerIsOccupied() {
         FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.OCCUPY_WORKERS, Release.PAST_TIMEOUTS));
         List<Response> gates = new ArrayList<>();

@@ -75,6 +75,7 @@ final class FakeCell implements Cell, Interception {
     final Set<Integer> unavailableHosts = new HashSet<>();
     final Interpreter interpreter;
     CompletableFuture<Boolean> faultApplication = CompletableFuture.completedFuture(true);
+    CompletableFuture<Boolean> faultHealing = CompletableFuture.completedFuture(true);
     CompletableFuture<Boolean> clockShift = CompletableFuture.completedFuture(true);
     int connectionCount = 2;
     boolean isFaultReverted = true;
@@ -223,7 +224,7 @@ final class FakeCell implements Cell, Interception {
             @Override
             public CompletableFuture<?> healFault() {
                 calls.add("heal " + name);
-                return CompletableFuture.completedFuture(unavailableHosts.remove(host));
+                return faultHealing.thenApply(_ -> unavailableHosts.remove(host));
             }
         };
     }
