@@ -3,6 +3,7 @@ package dev.effectcert.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.coordinator.CrashCounter;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.RunResult;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 class CoordinatorTakeoverTest {
     static final List<String> STAGES = List.of(
             "services", "hosts", "controls", "races", "scenarios", "load", "healing", "quiet", "judging", "publishing");
+
+    static final String EXPERIMENT_PROFILE =
+            "{extends: quick, steps: 1500, experiments: {enabled: true, pairsPerFault: 0, samplePercent: 1}}";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -53,6 +57,78 @@ class CoordinatorTakeoverTest {
             assertThat(lab.takeOverRun(run, output, _ -> {}).executeRun().verdict())
                     .isEqualTo(verdict);
         }
+    }
+
+    /** Only a profile with experiments has this stage. Its load is so short that they outlast it by far. */
+    @Test
+    void shouldPublishOneVerdictWhenCoordinatorChangesDuringExperiments() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration(EXPERIMENT_PROFILE);
+            for (String stage : List.of("races", "experiments", "experiments", "quiet")) {
+                crashInStage(lab, run, output, stage);
+            }
+
+            Verdict verdict = lab.takeOverRun(run, output, _ -> {}).executeRun().verdict();
+
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+            assertThat(verdict.counts().experiments()).isGreaterThan(5);
+        }
+    }
+
+    @Test
+    void shouldNotPassRunThatIsCancelledAfterItsSeal() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration();
+            crashInStage(lab, run, output, "publishing");
+            RunExecution successor = lab.takeOverRun(run, output, _ -> {});
+            successor.cancelRun();
+
+            Verdict verdict = successor.executeRun().verdict();
+
+            assertThat(verdict.outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+            assertThat(verdict.summary()).contains("cancelled");
+        }
+        CommandProcess.runCommand(directory, "verify out", 0);
+    }
+
+    @Test
+    void shouldLeaveEngineRunningForSuccessorAfterRegistryTimeout() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration();
+            crashInStage(lab, run, output, "races");
+
+            RunResult unpublished = lab.executeWithoutRegistry(run, Files.createDirectory(directory.resolve("lost")));
+
+            assertThat(unpublished.isPublished()).isFalse();
+            Verdict verdict = lab.takeOverRun(run, output, _ -> {}).executeRun().verdict();
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+        }
+    }
+
+    @Test
+    void shouldSignPlainReportOnceRenderingHasEndedThreeCoordinators() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration();
+            lab.takeOverRun(run, output, _ -> {}).executeRun();
+            assertThat(output.resolve("report.html")).content().contains("class=\"chart\"");
+            CrashCounter counter = new CrashCounter(
+                    lab.acquireContext(),
+                    CrashCounter.Task.REPORT,
+                    run.description().runId());
+            for (int crash = 0; crash < CrashCounter.LIMIT; crash++) {
+                assertThat(counter.beginAttempt()).isTrue();
+            }
+
+            Verdict verdict = lab.takeOverRun(run, output, _ -> {}).executeRun().verdict();
+
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+            assertThat(output.resolve("report.html")).content().doesNotContain("class=\"chart\"");
+        }
+        CommandProcess.runCommand(directory, "verify out", 0);
     }
 
     @Test

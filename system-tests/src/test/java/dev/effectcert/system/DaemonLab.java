@@ -5,6 +5,7 @@ import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunProgress;
+import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Profiles;
@@ -20,6 +21,7 @@ import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,6 +102,32 @@ final class DaemonLab implements AutoCloseable {
                 listener);
     }
 
+    /** Executes the run as a lab's coordinator does that has acquired an epoch and then reaches no member of the registry. */
+    RunResult executeWithoutRegistry(RunRegistration registration, Path outputDirectory) throws Exception {
+        RunFiles local = new RunFiles.Local("reference", ENGINE_DIRECTORY, outputDirectory);
+        RunFiles resumable = (RunFiles) Proxy.newProxyInstance(
+                RunFiles.class.getClassLoader(),
+                new Class<?>[] {RunFiles.class},
+                (_, method, arguments) ->
+                        method.getName().equals("isResumable") ? true : method.invoke(local, arguments));
+        try (PortReservation port = PortReservation.reserve();
+                RegistryClient unreachable = new RegistryClient(
+                        vertx, credentials, List.of(Address.ofLoopback(port.getPort())), Duration.ofSeconds(1));
+                RunExecution execution = new RunExecution(
+                        new CoordinatorContext(
+                                vertx,
+                                credentials,
+                                unreachable,
+                                acquireContext().epoch(),
+                                OUTAGE_TIMEOUT,
+                                SigningKey.generate()),
+                        registration,
+                        resumable,
+                        _ -> {})) {
+            return execution.executeRun();
+        }
+    }
+
     CoordinatorContext acquireContext() {
         long epoch = registry.acquireEpoch(registry.getLease(), "test").epoch();
         return new CoordinatorContext(vertx, credentials, registry, epoch, OUTAGE_TIMEOUT, SigningKey.generate());
@@ -124,6 +152,10 @@ final class DaemonLab implements AutoCloseable {
 
     byte[] readPublishedVerdict(RunRegistration registration) {
         return registry.getVerdict(registration.description().runId()).orElseThrow();
+    }
+
+    void signalSecondAgent(String signal) throws Exception {
+        CommandProcess.sendSignal(signal, daemons.getLast().getHandle());
     }
 
     /** The agent loses its runs. */

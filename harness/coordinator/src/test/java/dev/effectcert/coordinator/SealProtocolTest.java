@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.StreamSeal;
 import java.time.Duration;
@@ -81,6 +82,24 @@ class SealProtocolTest {
 
         assertThat(createProtocol().resumeSeal()).isPresent();
         assertThat(second.harnessFailure).contains("quiet window restarted");
+    }
+
+    @Test
+    void knownIssueAttemptBetweenConfirmationAndDecisionRestartsNoQuietWindow() throws Exception {
+        first = new FakeAgent(0) {
+            @Override
+            public Optional<List<StreamSeal>> commitSeal() {
+                second.receiveAttempt();
+                return super.commitSeal();
+            }
+        };
+
+        Optional<List<StreamSeal>> seals = createProtocol().attemptSeal();
+
+        assertThat(second.harnessFailure).as("what denies a pass").contains("quiet window restarted");
+        assertThatThrownBy(() -> assertThat(seals).as("the seals").isEmpty())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("the seals");
     }
 
     private SealProtocol createProtocol() {

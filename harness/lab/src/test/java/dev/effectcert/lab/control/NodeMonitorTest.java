@@ -1,0 +1,55 @@
+package dev.effectcert.lab.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.coordinator.CoordinatorContext;
+import dev.effectcert.lab.api.Capacity;
+import dev.effectcert.lab.api.NodeStatus;
+import dev.effectcert.lab.config.LabConfig;
+import dev.effectcert.lab.config.LabFile;
+import dev.effectcert.lab.queue.Allocation;
+import dev.effectcert.lab.queue.RegistryFixture;
+import dev.effectcert.lab.queue.RunStore;
+import dev.effectcert.transport.PortReservation;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeMonitorTest extends RegistryFixture {
+    @Test
+    void shouldCountRunOnAgentThatHoldsOnlyCells(@TempDir Path directory) throws Exception {
+        startRegistry(directory);
+        Object[] ports = Stream.generate(
+                        () -> addResource(PortReservation.reserve()).getPort())
+                .limit(4)
+                .toArray();
+        LabConfig config = LabFile.loadFile(Files.writeString(directory.resolve("lab.yaml"), """
+                shards:
+                  - witnesses:
+                      - {name: w0, address: "127.0.0.1:%s", dataDirectory: w0}
+                      - {name: w1, address: "127.0.0.1:%s", dataDirectory: w1}
+                      - {name: w2, address: "127.0.0.1:%s", dataDirectory: w2}
+                agents:
+                  - {name: cells, address: "127.0.0.1:%s", dataDirectory: cells, maxHosts: 0}
+                """.formatted(ports)))
+                .config();
+        RunStore runs = new RunStore(openSession());
+        runs.addRun(createSpec("run", "red", "", ""));
+        Allocation.Share share =
+                new Allocation.Share("cells", config.agents().getFirst().address(), 0);
+        runs.updateRun("run", run -> run.withAllocation(new Allocation(Instant.EPOCH, List.of(share), 1)));
+
+        try (NodeMonitor monitor = new NodeMonitor(
+                config, new CoordinatorContext(vertx, credentials, registry, 1, Duration.ofMinutes(1), null), runs)) {
+            assertThat(monitor.listNodes())
+                    .filteredOn(node -> node.name().equals("cells"))
+                    .extracting(NodeStatus::used)
+                    .containsExactly(new Capacity(0, 1));
+        }
+    }
+}

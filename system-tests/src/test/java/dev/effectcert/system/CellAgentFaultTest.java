@@ -1,0 +1,34 @@
+package dev.effectcert.system;
+
+import static dev.effectcert.system.CoordinatorTakeoverTest.EXPERIMENT_PROFILE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.coordinator.RunExecution;
+import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Verdict;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class CellAgentFaultTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void shouldPassWithoutAgentThatIsLostBeforeTheAssignment() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory);
+                RunExecution execution = lab.takeOverRun(lab.createRegistration(EXPERIMENT_PROFILE), output, _ -> {})) {
+            lab.signalSecondAgent("KILL");
+
+            Verdict verdict = execution.executeRun().verdict();
+
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+            assertThat(verdict.counts().experiments()).isGreaterThan(5);
+        }
+    }
+}
