@@ -10,11 +10,8 @@ def check_cancelled_run_aborted(history: History, run: Run) -> Iterator[str]:
         return
     if any(other.run_id == run.rerun_id and other.start_time > run.cancel_time for other in history.runs):
         yield f"the rerun {run.rerun_id} started after the cancellation"
-    last_sent_time = max((call.sent_time for call in run.find_acked_effects()), default=run.start_time)
-    # A later cancellation races with the seal.
-    deadline = last_sent_time + run.workload.quiet_window_s / 2
-    if run.outcome == "pass" and run.cancel_time < min(run.sealed_time, deadline):
-        yield "pass, although the run was cancelled before half its quiet window had passed"
+    if run.outcome == "pass":
+        yield "pass, although the lab acknowledged the run's cancellation"
 
 
 def check_dequeued_runs_never_start(history: History) -> Iterator[str]:

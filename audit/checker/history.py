@@ -107,7 +107,7 @@ class Run:
     verdict: JsonObject
     bundle: Bundle
     calls: list[GatewayCall] = field(default_factory=list)
-    # When the lab responded to a cancellation.
+    # When the lab acknowledged a cancellation.
     cancel_time: float | None = None
     cell_calls: dict[int, list[GatewayCall]] = field(default_factory=dict)
     # By cell and host, a time by which the host's last process had exited. The main deployment's cell is None.

@@ -84,8 +84,8 @@ class LabClient:
         description = f"run {run_id} has reached the stage {stage}"
         self._log.wait_until(description, lambda: self.observer.has_reached_stage(run_id, stage), RUNS_TIMEOUT_S)
         response = self._api.call_until_response("POST", f"/runs/{run_id}/cancel", b"")
-        self._log.append_record("cancellation", run_id=run_id)
         if response.status == HTTPStatus.OK:
+            self._log.append_record("cancellation", run_id=run_id)
             # The response describes the last rerun, which is cancelled too.
             last_run_id = json.loads(response.content)["runId"]
             self._log.append_record("cancellation", run_id=last_run_id)

@@ -489,9 +489,9 @@ class ChecksTest(HistoryTestCase):
         self.passed.cancel_time = EFFECT_TIME
         self.assert_violations("check_cancelled_run_aborted")
 
-    def test_accepts_pass_of_run_cancelled_at_its_seal(self):
+    def test_reports_pass_of_run_cancelled_at_its_seal(self):
         self.passed.cancel_time = EFFECT_TIME + QUIET_WINDOW_S
-        self.assert_violations()
+        self.assert_violations("check_cancelled_run_aborted")
 
     def test_reports_rerun_of_cancelled_run(self):
         self.add_runner_blocked_run().cancel_time = EFFECT_TIME
