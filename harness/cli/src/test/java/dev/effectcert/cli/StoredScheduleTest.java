@@ -73,7 +73,10 @@ class StoredScheduleTest {
                 directory, verdict.encodeJson(), SigningKey.generate(), new RunCommands("engine", directory));
 
         assertThat(verdict.outcome()).isEqualTo(Outcome.FAIL);
-        assertThat(verdict.certifying()).isTrue();
+        assertThat(evidence.getPlan().isCertifying()).as("as stored").isTrue();
+        assertThat(verdict.certifying())
+                .as("with a profile below today's certification")
+                .isFalse();
         assertThat(verdict.timings().quietWindowMs()).isEqualTo(7000);
         assertThat(evidence.getPlan().isGated(1)).isTrue();
         assertThat(evidence.getPlan().getPayload(1)).isEqualTo("key-0-ke");

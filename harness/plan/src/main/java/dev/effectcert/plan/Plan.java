@@ -163,6 +163,11 @@ public final class Plan {
         return settings.certifying();
     }
 
+    /** Also compares the profile with today's {@code certification}, which may be stronger than it was when the run was planned. */
+    public boolean isStillCertifying() {
+        return isCertifying() && ProfileStrength.isAtLeast(profile, Profiles.load(Profiles.CERTIFICATION));
+    }
+
     public List<HostGroup> getGroups() {
         return schedule.groups();
     }

@@ -65,7 +65,7 @@ public final class Judge {
                 outcome,
                 manifest.guarantee(),
                 Summary.summarizeResults(outcome, run, rows, counts, coverage),
-                plan.isCertifying(),
+                plan.isStillCertifying(),
                 run.runId(),
                 new Verdict.Engine(manifest.name(), manifest.version()),
                 run.harnessVersion(),
