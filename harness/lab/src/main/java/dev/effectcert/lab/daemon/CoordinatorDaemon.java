@@ -13,8 +13,10 @@ import dev.effectcert.lab.node.DiskMonitor;
 import dev.effectcert.lab.node.FileDescriptors;
 import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
+import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.receipt.ReceiptDirectory;
 import dev.effectcert.lab.server.ApiServer;
+import dev.effectcert.lab.store.ArchiveCache;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.report.SigningKey;
@@ -28,6 +30,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorDaemon {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorDaemon.class);
     private static final int EVENT_LOOP_COUNT = 8;
+    private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(10);
 
     private CoordinatorDaemon() {}
 
@@ -84,7 +88,15 @@ public final class CoordinatorDaemon {
                 ScratchDirectory.deleteIfExists(scratchDirectory);
                 api.start();
                 LOG.info("{} listens on {}, and serves the API on {}", name, node.address(), node.apiAddress());
-                lease.maintainLease();
+                try (PeriodicTask _ = new PeriodicTask("standby-cache-eviction", EVICTION_INTERVAL, () -> {
+                    // An active lab evicts under the lock of its own cache, but leaves the files behind when its epoch
+                    // ends.
+                    if (lease.findActiveLab().isEmpty()) {
+                        new ArchiveCache(scratchDirectory).evictArchives();
+                    }
+                })) {
+                    lease.maintainLease();
+                }
             }
         }
     }
