@@ -1,0 +1,24 @@
+# One run could stop the lab for every team
+
+**Found by** an independent test of the lab's limits: a run of 50,000,000 steps ended a coordinator with 320 MiB of heap at every restart, five times until the script stopped. A reading found the other paths below.
+
+**Cause.** Only a successor's judgment was counted. Everything else that one run can make fail was repeated without a limit.
+
+| Path | Fix |
+|---|---|
+| A profile that cannot fit | 422 at submission, before any plan is drawn. The estimate is 24 bytes a step, 100 a workflow, and 512 a race or fault. A plan retained 129 MiB for 2,000,000 workflows, and 186 MiB more for 1,200,000 races and faults |
+| Loading the plan | After three crashes in a row the run is cancelled with that cause. After the first it is loaded alone, so that another run's crashes do not count |
+| The provisional judge | Off from a run's fourth execution on, and freed before the final judgment |
+| The judge | Counted from the first attempt |
+| The report | Takes turns with the judge. After three crashes it is signed without histories and plots |
+| A judgment that does not end | The next one starts after 2 minutes, and after 30 the run is `runner_blocked` |
+| An exception in every attempt | After five, a run without a verdict is cancelled, which frees its agents. Outages do not count. An `Error` used to end the worker's thread for good |
+
+A coordinator with a larger heap starts each count again.
+
+**Not chosen.** Counting every takeover against every running run would let a failing machine, or another team's run, end a correct run. A child process for the judge would contain a crash at once, but always be cold.
+
+**Tests.** `HeapEstimateTest`, `RunWorkerTest`, `SharedJudgeTest`, and `CoordinatorTakeoverTest.shouldSignPlainReportOnceRenderingHasEndedThreeCoordinators`.
+
+**Cost.** Seven more registry writes a run, two of them before the publication. A judgment that timed out keeps its thread until the coordinator restarts. The heap is not reserved, so runs
+that fit one by one can still exhaust it together. The counters' document has format 2, and 1 still opens.

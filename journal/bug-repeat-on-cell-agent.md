@@ -1,0 +1,21 @@
+# A repeat on an agent that holds only cells blocked a correct engine, or was forgotten
+
+**Found by** the audit, with seed 502: a correct engine repeated a step after its cell's agent had stalled for 4.1 s, and the run was `runner_blocked`. A reading of the manual's history found the opposite mistake:
+on a dropped agent, every repeat of an unfinished experiment and every lost effect was discarded, so a recorded violation could end in a pass.
+
+**Cause.** A stall is noise, because it can be that of one thread while the proxy still forwards renewals. And a hold is recorded at its release, which the judge answered by trusting nothing in an unfinished experiment.
+
+**Fix.** A repeat there is discarded only after a loss that the records prove, and each repeat needs its own:
+
+- The agent recorded a stall, and its gapless records show nothing at all, from any thread or cell, for `takeoverTimeout` of it. Every link passes through that process, so every lease ended. The classifier must still find the repeat possible.
+- On a dropped agent, a message or ack had been held for at least the stall threshold, and its release is not on record.
+
+Any other repeat on a dropped agent denies a pass, and so does another violation that is older than twice `redeliveryHorizon`. What presence alone proves still fails.
+
+**Not chosen.** Discarding every undetermined repeat once its experiment has landed elsewhere: a stall of a quarter of a lease would then hide a rare defect. Failing an unjustified repeat of a dropped agent:
+a stall of its host is recorded only when it ends, so the record may be lost.
+
+**Tests.** `DroppedAgentTest`, with twins for a shorter stall, a stall with records in it, a second repeat, a released or short hold, and `exactly-once`. One of its cases expected a pass for an unexcused repeat, and now expects `runner_blocked`.
+A real run of the correct `effectively-once` variant, whose cell-only agent was paused five times for 4.1 s and then killed, passed. Faults explained all its repeats, so it did not reach the new rule.
+
+**Cost.** As with any loss, a defect that coincides with such a pause or hold passes unless it recurs. A correct engine is `runner_blocked` if its agent dies between a repeat and the record of another excuse, or stalls for less than a lease beside a repeat.
