@@ -50,36 +50,46 @@ class Prober:
         for run_id in self._client.purged_run_ids:
             self._probe_request(ProbeTopic.PURGE, OWNER_TEAM, "GET", f"/runs/{run_id}/evidence.zip", [410])
 
-    def probe_and_accept_rollback(self, run_id: str) -> None:
+    def probe_rollback(self, run_id: str) -> None:
         """The registry is being restored to a time before the verdict of `run_id`, and after all others."""
         probe = partial(self._probe_request, ProbeTopic.ROLLBACK, OWNER_TEAM)
-        recover_command: list[str | Path] = ["lab", "recover", "--lab", self._admin_file]
         self._log.wait_until(
             "the lab reports the rollback", lambda: "problem" in self._read_json("/lab"), RETRY_TIMEOUT_S
         )
         probe("GET", f"/runs/{run_id}", [500])
         probe("POST", "/runs", [500], json.dumps(self._client.requests[run_id]).encode())
         probe("POST", "/rollback/accept", [403], b"")
-        self._log.probe_command(ProbeTopic.ROLLBACK, recover_command, [1])
-        self._log.probe_command(ProbeTopic.ROLLBACK, [*recover_command, "--accept-loss"], [0])
-        self._log.probe_command(ProbeTopic.ROLLBACK, recover_command, [0])
+        self._probe_recover_command([], 1)
+
+    def probe_recovery(self, lost_run_id: str | None = None) -> None:
+        """The lab must have resumed, and serve the first certificate of every run but `lost_run_id`."""
+        self._probe_recover_command([], 0)
+        for path in sorted(self._runs_directory.glob("*/certificate.json")):
+            if path.parent.name != lost_run_id:
+                resource = f"/runs/{path.parent.name}/files/certificate.json"
+                digest = compute_digest(self._apis[OWNER_TEAM].call_until_response("GET", resource).content)
+                self._log.record_probe(ProbeTopic.ROLLBACK, resource, [compute_digest(path.read_bytes())], digest)
+
+    def probe_and_accept_rollback(self, run_id: str) -> None:
+        self.probe_rollback(run_id)
+        self._probe_recover_command(["--accept-loss"], 0)
+        self.probe_recovery(run_id)
 
         completion = self._read_json(f"/runs/{run_id}").get("completion", {})
         for key in ("outcome", "summary", "evidenceDigest"):
             expected = [self._read_verdict(run_id)[key]]
             self._log.record_probe(ProbeTopic.ROLLBACK, f"{key} of {run_id}", expected, completion.get(key))
-        probe("GET", f"/runs/{run_id}/files/certificate.json", [410])
-        for path in sorted(self._runs_directory.glob("*/certificate.json")):
-            if path.parent.name != run_id:
-                resource = f"/runs/{path.parent.name}/files/certificate.json"
-                digest = compute_digest(self._apis[OWNER_TEAM].call_until_response("GET", resource).content)
-                self._log.record_probe(ProbeTopic.ROLLBACK, resource, [compute_digest(path.read_bytes())], digest)
+        self._probe_request(ProbeTopic.ROLLBACK, OWNER_TEAM, "GET", f"/runs/{run_id}/files/certificate.json", [410])
 
     def verify_runs(self) -> None:
         """Verifies the last run of each outcome."""
         run_ids = sorted(path.name for path in self._runs_directory.iterdir())
         for run_id in {self._read_verdict(run_id)["outcome"]: run_id for run_id in run_ids}.values():
             self._log.probe_command(ProbeTopic.VERIFICATION, ["verify", self._runs_directory / run_id], [0])
+
+    def _probe_recover_command(self, options: list[str], exit_code: int) -> None:
+        command: list[str | Path] = ["lab", "recover", "--lab", self._admin_file, *options]
+        self._log.probe_command(ProbeTopic.ROLLBACK, command, [exit_code])
 
     def _compute_plan(self, submission: Submission) -> JsonObject:
         with tempfile.TemporaryDirectory() as directory:

@@ -25,7 +25,7 @@ class Node:
         self.address = f"{network.SUBNET_PREFIX}{host_number}"
         self.disk_directory = lab_directory / "disks" / self.name
         self.data_directory = self.disk_directory / "data"
-        self._snapshot_directory = lab_directory / "snapshots" / self.name
+        self._snapshots_directory = lab_directory / "snapshots" / self.name
         self._log_path = lab_directory / f"{self.name}.log"
         self._command = [*network.build_entry_command(self.name), *UNPRIVILEGED_USER_COMMAND]
         self._command += ["env", f"EFFECTCERT_JAVA_OPTIONS={JAVA_OPTIONS}"]
@@ -51,16 +51,16 @@ class Node:
     def resume_process(self) -> None:
         self._process.send_signal(signal.SIGCONT)
 
-    def save_snapshot(self) -> None:
+    def save_snapshot(self, name: str = "backup") -> None:
         """Copies the data directory while the process is paused, so the copy is what a crash would have left."""
-        shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+        shutil.rmtree(self._snapshots_directory / name, ignore_errors=True)
         self.pause_process()
-        shutil.copytree(self.data_directory, self._snapshot_directory, symlinks=True)
+        shutil.copytree(self.data_directory, self._snapshots_directory / name, symlinks=True)
         self.resume_process()
 
-    def restore_snapshot(self) -> None:
+    def restore_snapshot(self, name: str = "backup") -> None:
         self.erase_disk()
-        shutil.copytree(self._snapshot_directory, self.data_directory, symlinks=True)
+        shutil.copytree(self._snapshots_directory / name, self.data_directory, symlinks=True)
 
     def set_disk_full(self, is_full: bool) -> None:
         """`disk_directory` must be a tmpfs. The pause keeps its usage constant while it is resized."""

@@ -100,10 +100,24 @@ class Schedule:
         self._client.download_runs()
         # From here on the lab refuses valid requests, and has lost files.
         self._client.close()
-        run_concurrently(
-            partial(self._injector.inject_fault, FaultKind.OLD_DISK, self._lab.shards[0], 0),
-            partial(self._prober.probe_and_accept_rollback, run_id),
+        newer_node = self._create_generator("rollback").choice(self._lab.shards[0])
+        self._log.wait_until(
+            f"{newer_node.name} has every archive", lambda: self._lab.is_recovered(newer_node), RECOVERY_TIMEOUT_S
         )
+        newer_node.save_snapshot("newer")
+        restore_shard = partial(self._injector.inject_fault, FaultKind.OLD_DISK, self._lab.shards[0], 0)
+        run_concurrently(restore_shard, partial(self._return_newer_disk, newer_node, run_id))
+        run_concurrently(restore_shard, partial(self._prober.probe_and_accept_rollback, run_id))
+
+    def _return_newer_disk(self, newer_node: Node, run_id: str) -> None:
+        """Follows the manual: the disk returns only after the restored lab has run and reported the rollback."""
+        self._prober.probe_rollback(run_id)
+        nodes = self._lab.shards[0] + self._lab.coordinators
+        for node in nodes:
+            node.kill_process()
+        newer_node.restore_snapshot("newer")
+        self._injector.start_nodes(nodes)
+        self._prober.probe_recovery()
 
     def _run_round(self, submissions: list[Submission], *fault_tasks: Callable[[], None]) -> None:
         def run_submissions() -> None:
