@@ -160,7 +160,7 @@ def build_history(directory):
 
 def build_run(directory, variant, outcome, step_count, race_count):
     verdict = {
-        "rulesVersion": 3,
+        "rulesVersion": 4,
         "outcome": outcome,
         "summary": outcome,
         "certifying": False,

@@ -1,0 +1,34 @@
+# A restored registry erased the newer disk (N4, L4)
+
+**Found by** an independent test of backup and restore.
+
+**How it showed.** Restore the first shard, start every node, run `lab recover`, and put one newer disk back, as the manual says. The run was
+still lost, and its id was no longer in any Raft file of the newer disk. Reproduced at 0.3.0 with the tester's script.
+
+**Cause.** The restored members elect a leader, so their log ends in a later term. Raft then truncates the newer disk's log, although its entries
+were committed. Both branches can also use one term, and then hold different entries at one term and index, which Raft never notices.
+
+**Fix.** A starting member compares all three logs before it joins (`LogHistory`, `LogComparison`).
+
+- A history names the leader process of each entry. Ratis already stores a random client id in it. Snapshots now end with the history.
+- Each entry's call id holds the leader's commit index, so a disk proves what was committed without another fsync.
+- A branch without a write of its own is renamed to `superseded-TIME/`, and its members catch up. Running members are asked to reload first.
+- If both branches have writes, nothing is chosen: the majority continues, the other witness reports `registry-diverged` with its files unchanged,
+  and `lab recover` says how to choose.
+- If Raft is about to truncate a write that no log proves committed, the member copies its storage first. That covers the last second of a
+  disk, and disks last written by 0.3.0. The operator must then put that copy in place.
+
+**Options rejected, by reasoning.**
+
+- Reordering the manual: only `lab recover` on the started lab tells the operator that a newer disk is needed.
+- Terms from the wall clock: they make terms unique, but the restored branch then always wins.
+- Merging the two states by key: a run's record and its verdict could come from different branches.
+- Ratis's commit index records: they double the fsyncs. A command that confirms each write would do the same for writes.
+- Always preferring the longer log: a restored lab that ran for a day has more renewals than the newer disk.
+
+**Tests.** `RegistryRestoreTest` (all three cases failed with the comparison disabled), `LogComparisonTest`, and
+`LabRollbackTest.shouldServeTheRunOfANewerDiskThatReturnsAfterTheRestoredShardHasRun`. The tester's script now returns the certificate unchanged.
+
+**Cost.** A start scans the log after the snapshot, three times, and makes two more calls. A snapshot grows by about 120 bytes for each election; earlier
+snapshots load as before. A leader that crashes during a write may leave a copy of its storage. Members of 0.3.0 and 0.4.0 cannot be mixed.
+A write that the restored registry refused still counts as a write, so that case needs the operator.
