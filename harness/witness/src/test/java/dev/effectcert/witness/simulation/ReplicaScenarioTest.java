@@ -134,10 +134,12 @@ class ReplicaScenarioTest {
         node.disk.openFile(name).writeBytes(2 << 20, new byte[] {(byte) ~intact[0]});
 
         node.crashReplica(0, () -> {});
+        int elapsedMs = 0;
         do {
             cluster.clock.runFor(SECOND_NS / 1000);
-        } while (node.replica.getState() != ReplicaState.CURRENT);
+        } while (node.replica.getState() != ReplicaState.CURRENT && ++elapsedMs < 10_000);
 
+        assertThat(node.replica.getState()).isEqualTo(ReplicaState.CURRENT);
         assertThat(node.disk.readBytes(name, 2 << 20, 1)).isEqualTo(intact);
     }
 
