@@ -112,6 +112,14 @@ class StepTriggerTest {
 
     @ParameterizedTest
     @EnumSource
+    void shouldNotExplainADisplacedOwnerThatAloneSkipsTheWait(WaitKind kind) {
+        runTwice(scriptWait(kind), 3010, B, DUE_MS + 10)
+                .injectFault(Fault.Kind.PAUSE, A, 50, 3000)
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void shouldNotCountTheWaitTowardTheStepTimeout(WaitKind kind) {
         runTwice(scriptWait(kind, Guarantee.EFFECTIVELY_ONCE, Duration.ofSeconds(3)), DUE_MS + 10, B, DUE_MS + 13)
                 .assertRepeat(UNJUSTIFIED_REPEAT);

@@ -18,6 +18,8 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.RepeatScripts.scriptWithoutTakeover;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
@@ -151,6 +153,20 @@ class StoreLinkRulesTest {
                 .sendEffect(A, "first", startMs + 5)
                 .holdAtGate(A, "second", startMs + 20, startMs + 20)
                 .sendEffect(A, "second", startMs + 25)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"610, true, UNDETERMINED_REPEAT", "610, false, UNJUSTIFIED_REPEAT", "1020, true, UNJUSTIFIED_REPEAT"})
+    void shouldAllowACompletionWriteToFollowAnUnrecordedAckAndStall(long writeMs, boolean hasSlowAck, Reason expected) {
+        StepScript script = RepeatScripts.scriptWithoutTakeover();
+        if (hasSlowAck) {
+            script.sendNeighbor(-2, A, -100)
+                    .addEvent(600, new AckAnomaly(script.step - 2, A, null, AckOutcome.LATE, 700_000_000));
+        }
+        script.sendEffect(A, "first", 10)
+                .delayService(A, "commit", writeMs, writeMs + 400, 400)
+                .sendEffect(A, "second", writeMs + 410)
                 .assertRepeat(expected);
     }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class LeaseSimulationTest {
     private static final int DEFAULT_COUNT = 10_000;
     private static final int MAX_NOISE_DELETIONS = 400;
+    private static final double REFERENCE_COUNT = 50_000;
     private static final double MARGIN_IN_STANDARD_ERRORS = 3;
     private static final int MAX_PRINTED_HISTORIES = 3;
 
@@ -73,7 +74,7 @@ class LeaseSimulationTest {
                 .toList();
         assertThat(outcomes).hasSizeGreaterThan(histories.size() / 10);
         // The others lost their step to noise, or to a hold that was shorter than its timeout.
-        assertShareAtMost(outcomes, outcome -> outcome != Outcome.PASS, 0.04);
+        assertShareAtMost(outcomes, outcome -> outcome != Outcome.PASS, 0.025);
     }
 
     @Test
@@ -83,7 +84,7 @@ class LeaseSimulationTest {
                 .map(JudgedHistory::getOutcome)
                 .toList();
         assertThat(outcomes).hasSizeGreaterThan(histories.size() / 40);
-        assertShareAtMost(outcomes, outcome -> outcome != Outcome.PASS, 0.004);
+        assertShareAtMost(outcomes, outcome -> outcome != Outcome.PASS, 0.006);
     }
 
     /** The oracle permits any outcome for one violation beside a fault, so their shares show a lenient rule too. */
@@ -91,8 +92,8 @@ class LeaseSimulationTest {
     void shouldFailMostViolationsBesideAFault() {
         List<Outcome> outcomes = listOutcomesBesideAFault();
 
-        assertShareAtMost(outcomes, outcome -> outcome != Outcome.FAIL, 0.53);
-        assertShareAtMost(outcomes, outcome -> outcome == Outcome.PASS, 0.20);
+        assertShareAtMost(outcomes, outcome -> outcome != Outcome.FAIL, 0.54);
+        assertShareAtMost(outcomes, outcome -> outcome == Outcome.PASS, 0.21);
     }
 
     /** Such a violation leaves the records of a permitted repeat. */
@@ -112,9 +113,10 @@ class LeaseSimulationTest {
                 .toList();
     }
 
-    /** {@code share} is that of all seeds, so the margin is the sampling error, which shrinks as more seeds run. */
+    /** {@code share} was measured on seeds 2,000,001 to 2,050,000. The margin is the sampling error of both ranges. */
     private static void assertShareAtMost(List<Outcome> outcomes, Predicate<Outcome> condition, double share) {
-        double margin = MARGIN_IN_STANDARD_ERRORS * Math.sqrt(share * (1 - share) / outcomes.size());
+        double margin = MARGIN_IN_STANDARD_ERRORS
+                * Math.sqrt(share * (1 - share) / outcomes.size() * (1 + histories.size() / REFERENCE_COUNT));
 
         assertThat((double) outcomes.stream().filter(condition).count() / outcomes.size())
                 .isLessThanOrEqualTo(share + margin);

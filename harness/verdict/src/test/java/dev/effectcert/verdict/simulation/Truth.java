@@ -91,9 +91,8 @@ final class Truth {
 
     void noteAttempt(Grant grant) {
         Long timerNs = timersNs.remove(grant.step + 1);
-        if (timerNs != null
-                && !grantsByStep.getOrDefault(grant.step + 1, List.of()).stream()
-                        .anyMatch(next -> next.wasDue)) {
+        // A step that was abandoned or completed before its attempt has started the timer earlier.
+        if (timerNs != null && !completedSteps.contains(grant.step)) {
             dueTimesNs.put(grant.step + 1, loop.getTimeNs() + timerNs);
         }
         witnessedGrants.add(grant);

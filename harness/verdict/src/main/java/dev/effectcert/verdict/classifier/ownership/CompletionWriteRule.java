@@ -33,7 +33,10 @@ final class CompletionWriteRule implements LossRule {
     private static Stream<Loss> streamTimeouts(
             Handover handover, Loss.Type type, Stream<Disturbance> causes, long timeoutNs) {
         TimeRange commit = handover.findCommitPeriod();
-        return causes.filter(cause -> cause.getStartNs() <= commit.maxNs()).flatMap(cause -> {
+        // Beside slow acks, the write can follow both an ack and a stall that were just too short for a record.
+        boolean mayBeLate = !handover.needsProof() && handover.owner().sentBesideSlowAcks();
+        long lastWriteNs = commit.maxNs() + (mayBeLate ? handover.timeouts().stallNs() : 0);
+        return causes.filter(cause -> cause.getStartNs() <= lastWriteNs).flatMap(cause -> {
             long failureNs = Math.max(cause.getStartNs(), commit.minNs()) + timeoutNs;
             // A paused owner notices nothing, and one that is cut off cannot release the step. The end is recorded
             // late.

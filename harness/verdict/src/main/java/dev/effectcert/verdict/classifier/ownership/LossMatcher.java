@@ -33,7 +33,7 @@ public final class LossMatcher {
     private static final long MAX_RULE_COST = 100_000_000;
 
     /** The search recurses once for each execution, so more could overflow the stack. */
-    private static final int MAX_EXECUTIONS = 200;
+    static final int MAX_EXECUTIONS = 200;
 
     private final Clocks clocks;
     private final EngineTimeouts timeouts;
@@ -115,7 +115,8 @@ public final class LossMatcher {
 
     private boolean appendOwner(Ownership owner, long earliestClaimNs, List<List<Ownership>> later) {
         if (owner.earliestClaimNs() > owner.completionNs()
-                || (certainty == Certainty.PROVEN && infersSecondExecution(owner))) {
+                || (certainty == Certainty.PROVEN
+                        && (infersSecondExecution(owner) || owner.startNs() < owner.dueNs()))) {
             return false;
         }
         if (later.isEmpty() && hasTooManyExecutions) {

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param completionNs when the workflow was reported complete
  * @param dependentNs when a dependent step began
  * @param attemptTimesNs ascending; empty for an abandoned step
+ * @param sentBesideSlowAcks whether the executor's host was waiting for a slow ack in the second of the last attempt
  * @param heldMessages all that an experiment held of the executor, even those that {@code disturbances} leaves out
  * @param disturbances all that touched the executor, its agent, the services or the execution's attempts
  * @param longPolls those of the executor from {@code earliestClaimNs} to {@code startNs}, and the periods in which a
@@ -47,6 +48,7 @@ record Ownership(
         long completionNs,
         long dependentNs,
         List<Long> attemptTimesNs,
+        boolean sentBesideSlowAcks,
         List<Disturbance> heldMessages,
         List<Disturbance> disturbances,
         List<Disturbance> longPolls) {

@@ -245,6 +245,9 @@ final class OwnershipBuilder {
                         history.log().findCompletion(workflow).map(List::of).orElse(List.of()), agent),
                 precedesWait() ? -TimeRange.INFINITY_NS : selectFirstDeadlineNs(step.getDependentStarts(), agent),
                 attemptTimesNs,
+                !attemptTimesNs.isEmpty()
+                        && history.streams().listSlowAckPeriods(executor.host()).stream()
+                                .anyMatch(period -> period.containsTime(attemptTimesNs.getLast())),
                 heldMessages,
                 disturbances,
                 longPolls);

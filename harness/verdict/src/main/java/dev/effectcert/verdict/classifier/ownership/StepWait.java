@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.TimerDeclared;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
@@ -42,6 +43,9 @@ final class StepWait {
             return -TimeRange.INFINITY_NS;
         }
         long firstStartNs = step.getExecutions().stream()
+                .limit(LossMatcher.MAX_EXECUTIONS)
+                // A displaced owner that skips the wait does not show that the engine's timers are early.
+                .filter(execution -> certainty == Certainty.POSSIBLE || !wasHeld(execution))
                 .mapToLong(execution ->
                         history.clocks().convertTime(execution.start(), agent).maxNs())
                 .reduce(TimeRange.INFINITY_NS, Math::min);
@@ -49,6 +53,20 @@ final class StepWait {
         return streamDueTimesNs(openingNs, agent)
                 .filter(dueNs -> dueNs <= firstStartNs)
                 .reduce(-TimeRange.INFINITY_NS, Math::max);
+    }
+
+    private boolean wasHeld(Execution execution) {
+        Recorded<?> start = execution.start();
+        long submissionNs = history.log()
+                .findSubmission(workflow)
+                .map(submission -> history.clocks()
+                        .convertTime(submission, start.getAgent())
+                        .minNs())
+                .orElse(-TimeRange.INFINITY_NS);
+        return history.disturbances()
+                .streamForHost(execution.executor().host(), start.getAgent())
+                .anyMatch(hold -> hold.kind().isHold()
+                        && hold.period().overlapsRange(new TimeRange(submissionNs, start.timeNs())));
     }
 
     private LongStream streamDueTimesNs(long openingNs, int agent) {

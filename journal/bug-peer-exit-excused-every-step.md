@@ -1,0 +1,12 @@
+# The exit of any peer excused a duplicate of every running step
+
+**Found by** an independent test of the core. An engine with `peer-links` and no service passed although a restarted host took every live step.
+
+**Cause.** The exit was a proven loss for all other hosts, with no sign that they depended on that peer.
+
+**Fix.** It is proven only if a connection of the owner was refused or closed while the peer was down. Otherwise it leaves doubt, since the owner's lease may be on a third host that needed the peer. That engine
+is therefore blocked, and does not fail.
+
+**Not fixed.** If hosts poll every peer, the refused poll is a loss under the documented table. A correct engine whose lease was on that peer leaves the same records.
+
+**Test.** `StoreLinkRulesTest.shouldProveALossByAPeersExitOnlyIfTheOwnerUsedThatPeer`. **Cost:** a correct engine that loses a step through a peer that its owner never contacts is blocked.

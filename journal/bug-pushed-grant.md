@@ -1,0 +1,14 @@
+# An engine that pushes grants to its peers failed
+
+**Found by** an independent test of the core. The same engine passed when its workers asked for their grants.
+
+**Cause.** The rules assumed that an executor asks for its step. A held message counted only for the connection's client, and a paused host could regain a step only by a long poll.
+
+**Fix.** The hold of a message between peers is recorded for both. A message that names the workflow and reaches a paused host counts like a long poll's reply. With `peer-links`, two cases leave doubt: a pause
+without such a message, and a peer's pause or partition that ends as the execution appears. Both still need a whole lease between the claim and the successor.
+
+**Rejected.** Inferring the receiver from a naming at the release: a late request that makes a leader grant a step twice looks the same.
+
+**Tests.** `PeerMessageHoldTest`; `ClaimBoundTest.shouldLetAPausedHostLoseAGrantThatWasPushedToIt` and `shouldNotFailAHostWhoseGrantAPausedPeerCanHaveKeptBack`, each with cases that still fail.
+
+**Cost.** A held peer message is a loss of either host.
