@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.effectcert.transport.Empty;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.NoResponseException;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,7 +130,7 @@ class RegistryFaultTest {
         cluster.sendSignal("STOP", 1);
         cluster.startMembers(0);
         cluster.awaitStorageLoaded(0);
-        assertThat(cluster.callMember(0, MemberMain.GET_STATE, Empty.INSTANCE)).isEqualTo(MemberState.STALE);
+        cluster.awaitState(MemberState.STALE, 0);
 
         cluster.sendSignal("CONT", 1);
         cluster.awaitState(MemberState.CURRENT, 0);
@@ -334,6 +335,42 @@ class RegistryFaultTest {
                 .allMatch(document -> document.value().equals("x".repeat(500)));
         assertThat(List.of(cluster.getDisk(0), cluster.getDisk(1)))
                 .allSatisfy(disk -> assertThat(disk).isDirectoryContaining("glob:**/corrupt-*"));
+    }
+
+    /** Up to version 0.3.0, a snapshot ends with the state. */
+    @Test
+    void shouldLoadSnapshotsThatStoreNoHistory(@TempDir Path directory) throws IOException {
+        RaftPosition end = await().atMost(ProcessCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> IntStream.range(0, 3)
+                                .mapToObj(cluster::getPosition)
+                                .distinct()
+                                .toList(),
+                        positions -> positions.size() == 1)
+                .getFirst();
+        cluster.killMembers(0, 1, 2);
+        try (RegistryState state = new RegistryState(directory.resolve("scratch"))) {
+            state.applyCommand(new Command.AcquireEpoch(new CoordinatorLease(0, "", 0), "coordinator", "client"));
+            state.applyCommand(new Command.PutEntry(epoch, new Entry("document/key", 1, "write", "value"), null));
+            for (int index = 0; index < 3; index++) {
+                Path file = cluster.listFiles(index, "sm")
+                        .getFirst()
+                        .resolve("snapshot." + end.lastLogTerm() + "_" + end.lastLogIndex());
+                try (DataOutputStream output = new DataOutputStream(Files.newOutputStream(file))) {
+                    state.writeSnapshot(output);
+                }
+                MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+            }
+        }
+
+        cluster.startMembers(0, 1, 2);
+        awaitReplication("first-marker");
+        cluster.killMembers(0);
+        cluster.startMembers(0);
+        awaitReplication("second-marker");
+
+        assertThat(client.getDocument("key")).contains(new Document("key", 1, "value"));
     }
 
     @Test
