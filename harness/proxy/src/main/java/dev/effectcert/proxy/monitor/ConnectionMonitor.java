@@ -17,6 +17,7 @@ final class ConnectionMonitor implements ConnectionObserver {
     private final WorkflowIdScanner incomingScanner;
     private final SequencedMap<Request, Long> startTimesNs = new LinkedHashMap<>();
 
+    private final long openedNs;
     private long lastOutgoingNs;
     private long lastIncomingNs;
     private boolean hasUnframedRequest;
@@ -33,8 +34,9 @@ final class ConnectionMonitor implements ConnectionObserver {
         this.kind = kind;
         outgoingScanner = new WorkflowIdScanner(workflow -> host.bounds.noteMessage(workflow, lastOutgoingNs));
         incomingScanner = new WorkflowIdScanner(workflow -> host.bounds.noteMessage(workflow, findEarliestGrantNs()));
-        lastOutgoingNs = host.getTimeNs();
-        lastIncomingNs = lastOutgoingNs;
+        openedNs = host.getTimeNs();
+        lastOutgoingNs = openedNs;
+        lastIncomingNs = openedNs;
     }
 
     @Override
@@ -94,6 +96,9 @@ final class ConnectionMonitor implements ConnectionObserver {
 
     @Override
     public void onClosed(CloseCause cause) {
+        if (kind != LinkKind.INCOMING_PEER && cause == CloseCause.CLIENT) {
+            host.recordClosureByHost(openedNs);
+        }
         if (kind == LinkKind.INCOMING_PEER || (cause != CloseCause.SERVER && cause != CloseCause.REFUSED)) {
             return;
         }

@@ -2,6 +2,7 @@ package dev.effectcert.proxy.monitor;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.proxy.ConnectionObserver;
 import dev.effectcert.proxy.LinkKind;
@@ -20,6 +21,7 @@ public final class LinkMonitor implements LinkObserver {
     private final Sender sender;
     private final Recorder recorder;
     private final long delayThresholdNs;
+    private final long minRecordedAgeNs;
     private final Runnable trafficListener;
 
     private volatile boolean isStopped;
@@ -40,6 +42,7 @@ public final class LinkMonitor implements LinkObserver {
         this.recorder = recorder;
         this.trafficListener = trafficListener;
         delayThresholdNs = delayThreshold.toNanos();
+        minRecordedAgeNs = maxRecordInterval.toNanos();
         delays = new ServiceDelayMonitor(sender, delayThreshold, maxRecordInterval, recorder);
         bounds = new ClaimBounds(sender, recorder, maxRecordInterval);
     }
@@ -82,6 +85,14 @@ public final class LinkMonitor implements LinkObserver {
 
     void noteTraffic() {
         trafficListener.run();
+    }
+
+    /** A young connection cannot have timed out in a hold, and some hosts open one for each request. */
+    void recordClosureByHost(long openedNs) {
+        long ageNs = getTimeNs() - openedNs;
+        if (!isStopped && ageNs >= minRecordedAgeNs) {
+            recorder.recordEvent(new ConnectionClosedByHost(sender, ageNs));
+        }
     }
 
     void recordClosure(boolean isRequestPending, boolean isDataUnanswered) {

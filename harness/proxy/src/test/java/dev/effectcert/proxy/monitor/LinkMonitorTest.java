@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
@@ -124,6 +125,14 @@ class LinkMonitorTest {
                 .closeConnection(5002, CloseCause.SERVER);
 
         assertThat(recorder.events).noneMatch(ConnectionClosed.class::isInstance);
+    }
+
+    @Test
+    void shouldRecordOnlyAnOldConnectionThatTheHostCloses() {
+        new Link(LinkKind.SERVICE).closeConnection(499, CloseCause.CLIENT);
+        new Link(LinkKind.SERVICE).closeConnection(3499, CloseCause.CLIENT);
+
+        assertThat(recorder.events).containsExactly(new ConnectionClosedByHost(HOST, MILLISECONDS.toNanos(3000)));
     }
 
     @Test
