@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.Json;
@@ -39,6 +40,26 @@ class OwnershipKindTest {
     }
 
     @Test
+    void shouldNameALeaseIfAStepWasAbandonedBeforeItsPausedOwnerResumed() {
+        History history = createConnectionHistory(Guarantee.AT_MOST_ONCE);
+        StepScript pause = history.scriptScenario(StagedWorkflows.Role.PAUSE);
+        pause.holdAtGate(History.A, "first", 10, 30)
+                .injectFault(
+                        fault -> fault.kind() == Fault.Kind.PAUSE && fault.step() == pause.step,
+                        List.of(History.A),
+                        20,
+                        6000)
+                .addEvent(5900, new ActionReleased(0, false));
+
+        pause.abandonStep(5950);
+        assertThat(history.judgeReasons()).doesNotContainKey(PAUSE_RECOVERY);
+        pause.abandonStep(2100);
+        assertThat(history.judgeReasons()).containsEntry(PAUSE_RECOVERY, Reason.OWNERSHIP_IS_LEASE);
+        pause.addEvent(2000, new ConnectionClosed(History.A, false, false));
+        assertThat(history.judgeReasons()).doesNotContainKey(PAUSE_RECOVERY);
+    }
+
+    @Test
     void shouldNameAConnectionOnlyIfCrashedOwnersAreReplacedAndPausedOnesAreNot() {
         History history = History.create();
 
@@ -58,8 +79,11 @@ class OwnershipKindTest {
     }
 
     private static History createConnectionHistory() {
-        ObjectNode manifest =
-                Json.MAPPER.valueToTree(Runs.createManifest(Guarantee.EXACTLY_ONCE, Runs.TAKEOVER_TIMEOUT));
+        return createConnectionHistory(Guarantee.EXACTLY_ONCE);
+    }
+
+    private static History createConnectionHistory(Guarantee guarantee) {
+        ObjectNode manifest = Json.MAPPER.valueToTree(Runs.createManifest(guarantee, Runs.TAKEOVER_TIMEOUT));
         return History.create(Json.MAPPER.convertValue(manifest.put("ownership", "connection"), Manifest.class));
     }
 }

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
@@ -69,13 +70,29 @@ final class OwnershipKindChecker implements Checker {
                         .filter(entry -> !entry.event().sender().equals(owner)
                                 && clocks.isBefore(start, entry)
                                 && clocks.isBefore(entry, end))
-                        .findFirst())
-                .map(entry -> Finding.createForStep(
+                        .<Recorded<?>>map(entry -> entry)
+                        .findFirst()
+                        .or(() -> findAbandonment(step, start, end)))
+                .map(takeover -> Finding.createForStep(
                         Reason.OWNERSHIP_IS_LEASE,
                         step.getStep(),
-                        "was taken over by %s while %s was paused with its connections open, which is ownership: lease"
-                                .formatted(Messages.formatSender(entry.event().sender()), Messages.formatSender(owner)),
-                        List.of(start.id(), entry.id())));
+                        "was %s while %s was paused with its connections open, which is ownership: lease"
+                                .formatted(
+                                        takeover.event() instanceof GateEntered entry
+                                                ? "taken over by " + Messages.formatSender(entry.sender())
+                                                : "abandoned",
+                                        Messages.formatSender(owner)),
+                        List.of(start.id(), takeover.id())));
+    }
+
+    /** A resumed owner may abandon its own step before the healing is recorded, but not before the release. */
+    private Optional<? extends Recorded<?>> findAbandonment(StepRecords step, Recorded<?> start, Recorded<?> end) {
+        return history.findCompletionOfStep(step.getStep())
+                .filter(completion -> completion.event().abandonedSteps().contains(step.getStep())
+                        && clocks.isBefore(start, completion)
+                        && history.log().listEvents(ActionReleased.class).stream()
+                                .anyMatch(release ->
+                                        clocks.isBefore(completion, release) && clocks.isBefore(release, end)));
     }
 
     /** A broker closes the connection of a consumer that misses its heartbeats. */
