@@ -2,10 +2,12 @@ package dev.effectcert.lab.archive;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.apache.commons.io.function.Uncheck;
 
 /**
  * The entries of a build, by their paths relative to the manifest's directory.
@@ -42,10 +44,15 @@ public record BuildContents(
         return names;
     }
 
+    /** Reads the mode, because the right to execute also depends on the user and on the mount. */
+    static boolean hasExecutableBit(Path file) {
+        return Uncheck.get(() -> Files.getPosixFilePermissions(file)).contains(PosixFilePermission.OWNER_EXECUTE);
+    }
+
     /** Lists the executable files. */
     public List<String> listExecutables() {
         return files.stream()
-                .filter(name -> Files.isExecutable(resolvePath(name)))
+                .filter(name -> hasExecutableBit(resolvePath(name)))
                 .toList();
     }
 

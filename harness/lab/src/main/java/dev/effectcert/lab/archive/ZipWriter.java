@@ -83,7 +83,7 @@ public final class ZipWriter {
             for (String name : names) {
                 Path file = root.resolve(name);
                 int mode = (name.endsWith("/") ? UnixStat.DIR_FLAG : UnixStat.FILE_FLAG)
-                        | (Files.isExecutable(file) ? 0755 : 0644);
+                        | (BuildContents.hasExecutableBit(file) ? 0755 : 0644);
                 creator.addArchiveEntry(createEntry(name, mode), () -> Uncheck.get(() -> openContent(file)));
             }
             links.forEach((name, target) -> creator.addArchiveEntry(

@@ -7,6 +7,7 @@ import dev.effectcert.protocol.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,18 @@ class BuildDigestTest {
                 .as("as an earlier release stored it")
                 .isTrue();
         assertThat(BuildDigest.matchesDigest(stored, "sha256:0")).isFalse();
+    }
+
+    /** Root may execute a file with any executable bit, but an archive keeps only the owner's. */
+    @Test
+    void shouldDependOnTheOwnersBitAndNotOnTheRightToExecute() throws IOException {
+        Path manifest = createBuild("build");
+        String before = BuildDigest.computeDigest(manifest, List.of("lib"));
+
+        Files.setPosixFilePermissions(
+                manifest.resolveSibling("lib/host"), PosixFilePermissions.fromString("rw-r-xr--"));
+
+        assertThat(BuildDigest.computeDigest(manifest, List.of("lib"))).isEqualTo(before);
     }
 
     private Path createBuild(String name) throws IOException {
