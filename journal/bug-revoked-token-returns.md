@@ -6,4 +6,7 @@
 
 **Fix.** The removal renames that file to `TEAM.yaml.revoked`. It is not deleted, so a removal by mistake can be undone.
 
-**Test.** `CredentialGeneratorTest.shouldKeepTheTokenOfARemovedTeamInvalidWhenItsNameReturns`. The files of teams that an earlier release removed must be deleted by hand.
+**Test.** `CredentialGeneratorTest.shouldKeepTheTokenOfARemovedTeamInvalidWhenItsNameReturns`.
+
+The first fix took the former teams from `token-digests.json`. A test of it showed that a damaged file then stopped the command, and that teams removed by an earlier
+release were missed. The command now lists `clients/`.

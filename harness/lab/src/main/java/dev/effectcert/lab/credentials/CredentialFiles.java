@@ -60,11 +60,8 @@ public record CredentialFiles(LabFile lab) {
 
     /** Reads the digests on each call, so that adding or revoking a token needs no restart. */
     public Optional<String> findTeam(String token) throws IOException {
-        return Optional.ofNullable(readTokenDigests().teamsByDigest().get(digestToken(token)));
-    }
-
-    TokenDigests readTokenDigests() throws IOException {
-        return Json.decode(Files.readAllBytes(getFile(TOKEN_DIGESTS)), TokenDigests.class);
+        TokenDigests digests = Json.decode(Files.readAllBytes(getFile(TOKEN_DIGESTS)), TokenDigests.class);
+        return Optional.ofNullable(digests.teamsByDigest().get(digestToken(token)));
     }
 
     public Path getClientFile(String team) {

@@ -10,10 +10,12 @@ import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.transport.Credentials;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,13 +111,13 @@ public final class CredentialGenerator {
 
     /** A removed team's file would make its token valid again if the name is added later. */
     private static void retireClientFiles(CredentialFiles files, Collection<String> currentTeams) throws IOException {
-        if (Files.notExists(files.getFile(CredentialFiles.TOKEN_DIGESTS))) {
-            return;
-        }
-        for (String team : files.readTokenDigests().teamsByDigest().values()) {
-            Path file = files.getClientFile(team);
-            if (!currentTeams.contains(team) && Files.exists(file)) {
-                FileSync.replaceFile(file, file.resolveSibling(file.getFileName() + ".revoked"));
+        List<Path> currentFiles =
+                currentTeams.stream().map(files::getClientFile).toList();
+        try (DirectoryStream<Path> clientFiles = Files.newDirectoryStream(files.getFile("clients"), "*.yaml")) {
+            for (Path file : clientFiles) {
+                if (!currentFiles.contains(file)) {
+                    FileSync.replaceFile(file, file.resolveSibling(file.getFileName() + ".revoked"));
+                }
             }
         }
     }

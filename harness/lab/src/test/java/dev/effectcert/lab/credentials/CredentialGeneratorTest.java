@@ -78,6 +78,7 @@ class CredentialGeneratorTest {
         CredentialGenerator.generateCredentials(labWithTeam);
         String oldToken = ClientConfig.loadFile(files.getClientFile("red")).token();
 
+        Files.writeString(files.getFile(CredentialFiles.TOKEN_DIGESTS), "");
         CredentialGenerator.generateCredentials(lab);
         CredentialGenerator.generateCredentials(labWithTeam);
 

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 final class OutputExcerpt {
     private static final int TAIL_LINES = 20;
     private static final int MAX_LINE_LENGTH = 300;
+    private static final int MAX_SHORT_VALUE_LENGTH = 4;
     private static final Predicate<String> NAMES_ERROR =
             Pattern.compile("\\b(FATAL|PANIC|ERROR)\\b|(Error|Exception):").asPredicate();
 
@@ -33,17 +34,25 @@ final class OutputExcerpt {
         return earlierError + String.join("\n", tail);
     }
 
-    /** Replaces each value of {@code variables} with {@code ${NAME}}, except inside a longer word or number. */
+    /** Replaces each value of {@code variables} with {@code ${NAME}}, except a short one inside a longer word or number. */
     static String redactValues(String output, Map<String, String> variables) {
         Map<String, String> namesByValue = new TreeMap<>(
                 Comparator.comparingInt(String::length).reversed().thenComparing(Comparator.naturalOrder()));
-        variables.forEach((name, value) -> namesByValue.put(value.strip(), name));
+        variables.forEach((name, value) -> {
+            namesByValue.put(value.strip(), name);
+            // Most languages print a string with doubled backslashes in an error.
+            namesByValue.put(value.strip().replace("\\", "\\\\"), name);
+        });
         namesByValue.remove("");
         if (namesByValue.isEmpty()) {
             return output;
         }
-        String alternatives = namesByValue.keySet().stream().map(Pattern::quote).collect(Collectors.joining("|"));
-        return Pattern.compile("(?<!\\p{Alnum})(?:" + alternatives + ")(?!\\p{Alnum})")
+        String alternatives = namesByValue.keySet().stream()
+                .map(value -> value.length() <= MAX_SHORT_VALUE_LENGTH
+                        ? "(?<!\\p{Alnum})" + Pattern.quote(value) + "(?!\\p{Alnum})"
+                        : Pattern.quote(value))
+                .collect(Collectors.joining("|"));
+        return Pattern.compile(alternatives)
                 .matcher(output)
                 .replaceAll(match -> Matcher.quoteReplacement("${" + namesByValue.get(match.group()) + "}"));
     }
