@@ -5,5 +5,6 @@
 **Cause.** `DiskUsage` summed lengths.
 
 **Fix.** Data counts by allocated blocks, from `statx`. Logs still count by length, because the lab copies them.
+The first fix took the smaller of the length and the blocks, and a test of it held twice the limit with `fallocate --keep-size`.
 
-**Test.** `SandboxTest.shouldCountOnlyTheAllocatedBlocksOfSparseData`. **Cost:** one more system call a second for each data file above 4 KiB.
+**Test.** `SandboxTest.shouldCountOnlyTheAllocatedBlocksOfSparseData`. **Cost:** one more system call a second for each file.

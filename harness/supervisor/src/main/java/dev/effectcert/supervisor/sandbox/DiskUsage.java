@@ -72,9 +72,8 @@ final class DiskUsage extends SimpleFileVisitor<Path> {
     @Override
     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
         long size = attributes.size();
-        totalBytes += Math.max(
-                BLOCK_BYTES,
-                countsHoles || size <= BLOCK_BYTES ? size : measureAllocatedBytes(file, size, AT_SYMLINK_NOFOLLOW));
+        long allocatedBytes = measureAllocatedBytes(file, size, AT_SYMLINK_NOFOLLOW);
+        totalBytes += Math.max(BLOCK_BYTES, countsHoles ? Math.max(size, allocatedBytes) : allocatedBytes);
         return totalBytes > limitBytes ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
     }
 
@@ -99,7 +98,7 @@ final class DiskUsage extends SimpleFileVisitor<Path> {
                     flags,
                     STATX_BLOCKS,
                     status.address());
-            return Math.min(size, status.get(ValueLayout.JAVA_LONG, STX_BLOCKS_OFFSET) * STX_BLOCK_BYTES);
+            return status.get(ValueLayout.JAVA_LONG, STX_BLOCKS_OFFSET) * STX_BLOCK_BYTES;
         } catch (IOException _) {
             return size;
         }

@@ -123,6 +123,7 @@ class SandboxTest extends SandboxFixture {
             logMib    ! touch $LOGS/{1..8000}
             dataMib   ! head -c 20M /dev/zero | tee $DATA/file >/tmp/file
             dataMib   ! exec 3>$DATA/file; rm $DATA/file; head -c 40M /dev/zero >&3
+            dataMib   ! touch $DATA/file; fallocate --keep-size --length 40M $DATA/file
             threads   ! for i in {1..35}; do sleep 300 & done
             openFiles ! for i in {1..35}; do exec {descriptor}</dev/null; done
             """)
