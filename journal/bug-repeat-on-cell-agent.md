@@ -12,6 +12,8 @@ on a dropped agent, every repeat of an unfinished experiment and every lost effe
 
 Any other repeat on a dropped agent denies a pass, and so does another violation that is older than twice `redeliveryHorizon`. What presence alone proves still fails.
 
+A second reader found two holes in the first version. A pause after an experiment's end discarded the repeat although that attempt still counted, and a released ack counted as held. Both are closed, each with a case that failed before.
+
 **Not chosen.** Discarding every undetermined repeat once its experiment has landed elsewhere: a stall of a quarter of a lease would then hide a rare defect. Failing an unjustified repeat of a dropped agent:
 a stall of its host is recorded only when it ends, so the record may be lost.
 

@@ -4,9 +4,13 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
@@ -20,6 +24,7 @@ import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -173,6 +178,44 @@ class DroppedAgentTest {
         lossMs = observedMs + 500;
         lostCell.startExperiment(SINGLE).submitAgain(0).endExperiment().advanceTime(observedMs);
         startSingle(lostCell);
+        repeatOnSurvivor();
+
+        assertThat(judgeOutcome()).isEqualTo(expected);
+    }
+
+    /** The agent is not dropped. A pause after the attempt's end leaves it landed, so nothing repeats it. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, true"})
+    void shouldKeepRepeatAfterPauseIfItsAttemptCounts(boolean hasEnded, boolean isKept) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell);
+        if (hasEnded) {
+            lostCell.addEvents(new ExperimentEnded()).advanceTime(50);
+        }
+        lostCell.advanceTime(4100)
+                .addAgentEvents(new AgentStalled(TimeUnit.MILLISECONDS.toNanos(4100)))
+                .sendEffect(B, "second")
+                .completeWorkflow();
+        if (!hasEnded) {
+            lostCell.addEvents(new ExperimentEnded());
+        }
+
+        assertThat(ExperimentJudge.judgeCells(history.toEvidence()).findings().stream()
+                        .anyMatch(row -> row.finding().reason() == Reason.REPEAT_DURING_LAB_NOISE))
+                .isEqualTo(isKept);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, PASS", "true, RUNNER_BLOCKED"})
+    void shouldDiscardRepeatOnlyUntilWithheldAckIsOnRecord(boolean isReleased, Outcome expected) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        lostCell.startExperiment(CellScript.createExperiment(ActionKind.WITHHOLD_ACK))
+                .sendEffect(A, "first")
+                .applyAction(0);
+        if (isReleased) {
+            lostCell.addEvents(new AckAnomaly(0, A, new RecordId(LOST_AGENT, 0), AckOutcome.LATE, 1));
+        }
+        lostCell.advanceTime(2500).sendEffect(B, "second");
         repeatOnSurvivor();
 
         assertThat(judgeOutcome()).isEqualTo(expected);

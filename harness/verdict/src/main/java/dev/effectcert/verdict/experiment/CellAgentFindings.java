@@ -75,7 +75,7 @@ record CellAgentFindings(
         }
         TimeRange period =
                 new TimeRange(findDeclarationNs(step), effects.getLast().timeNs());
-        long pauseCount = reason == Reason.REPEAT_DURING_LAB_NOISE
+        long pauseCount = reason == Reason.REPEAT_DURING_LAB_NOISE && isAttemptRepeated(period.minNs())
                 ? pauses.stream().filter(period::overlapsRange).count()
                 : 0;
         long unrecordedCount = pauseCount + (isAgentDropped ? countUnreleasedHolds(period) : 0);
@@ -85,6 +85,16 @@ record CellAgentFindings(
                         && findStartNs(record) <= period.maxNs())
                 .count();
         return unrecordedCount > 0 && effects.size() - 1 <= unrecordedCount + recordedCount;
+    }
+
+    /** Returns whether the attempt to which a workflow that was declared at {@code declarationNs} belongs does not count. */
+    private boolean isAttemptRepeated(long declarationNs) {
+        return isAgentDropped
+                || attempts.stream()
+                        .filter(attempt -> attempt.records().getFirst().timeNs() <= declarationNs)
+                        .reduce((_, later) -> later)
+                        .filter(ExperimentAttempt::needsRetry)
+                        .isPresent();
     }
 
     /** A hold is recorded at its release. None that is shorter than the stall threshold is a loss. */
@@ -102,16 +112,19 @@ record CellAgentFindings(
                                 .action());
                     }
                 }
-                long releaseCount = attempt.records().stream()
-                        .filter(record -> record.event() instanceof MessageHeld)
-                        .count();
-                holdCount += actions.stream().filter(ACK_HOLDS::contains).count()
-                        + Math.max(
-                                0,
-                                actions.stream().filter(MESSAGE_HOLDS::contains).count() - releaseCount);
+                holdCount += countWithoutRecord(attempt, actions, MESSAGE_HOLDS, MessageHeld.class)
+                        + countWithoutRecord(attempt, actions, ACK_HOLDS, AckAnomaly.class);
             }
         }
         return holdCount;
+    }
+
+    private static long countWithoutRecord(
+            ExperimentAttempt attempt, List<ActionKind> actions, Set<ActionKind> holds, Class<?> releaseType) {
+        long releaseCount = attempt.records().stream()
+                .filter(record -> releaseType.isInstance(record.event()))
+                .count();
+        return Math.max(0, actions.stream().filter(holds::contains).count() - releaseCount);
     }
 
     private static long findStartNs(EvidenceRecord record) {
