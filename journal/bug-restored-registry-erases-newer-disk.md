@@ -18,6 +18,10 @@ were committed. Both branches can also use one term, and then hold different ent
 - If Raft is about to truncate a write that no log proves committed, the member copies its storage first. That covers the last second of a
   disk, and disks last written by 0.3.0. The operator must then put that copy in place.
 
+An independent test of the fix found that a restored lab could write by itself: a coordinator with an empty disk expired a build before the agent with the receipts had started, so the newer disk
+needed the operator's choice. No build now expires in an epoch until every node's receipts have been compared, or `buildRetention` has passed (`RollbackDetectorTest.shouldHaveAPendingComparisonWhileANodeIsDown`).
+A run that the restored lab resumes in that interval still writes.
+
 **Options rejected, by reasoning.**
 
 - Reordering the manual: only `lab recover` on the started lab tells the operator that a newer disk is needed.

@@ -145,7 +145,12 @@ public final class ActiveLab implements AutoCloseable {
     }
 
     private void maintainArchives() throws InterruptedException {
+        // After a restore, an expiry would be a write of the older disks, and a newer one could no longer replace them.
+        boolean mayExpireBuilds = !lab.rollbacks().isComparisonPending(archives.buildRetention());
         if (lab.rollbacks().findProblem().isEmpty()) {
+            if (mayExpireBuilds) {
+                archives.expireBuilds();
+            }
             archives.maintainArchives();
         }
     }

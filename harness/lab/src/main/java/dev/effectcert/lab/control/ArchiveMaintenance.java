@@ -22,12 +22,15 @@ record ArchiveMaintenance(
                 .collect(Collectors.toSet()));
     }
 
+    void expireBuilds() {
+        builds.expireBuilds(Instant.now().minus(buildRetention));
+    }
+
     /**
      * The registry shares the archives' disks, and a restore of those undoes purges and expiries that this epoch remembers. So
      * it must confirm each one just before the deletion.
      */
     void maintainArchives() throws InterruptedException {
-        builds.expireBuilds(Instant.now().minus(buildRetention));
         Map<String, String> runIdsByPurgedDigest = new HashMap<>();
         runs.listRuns()
                 .forEach(run ->

@@ -49,6 +49,8 @@ public final class RollbackDetector implements AutoCloseable {
     private final Map<String, Receipt> lostReceipts = new ConcurrentSkipListMap<>();
     private final List<PeriodicTask> tasks;
     private final Set<String> lostNames = ConcurrentHashMap.newKeySet();
+    private final Set<Address> comparedNodes = ConcurrentHashMap.newKeySet();
+    private final long startNs = System.nanoTime();
 
     /** Takes ownership of {@code client}, and returns once each of {@code nodes} has been compared or has failed to answer within {@code startTimeout}. */
     public RollbackDetector(
@@ -68,6 +70,12 @@ public final class RollbackDetector implements AutoCloseable {
     /** Once present, it stays so for the rest of the epoch. */
     public Optional<String> findProblem() {
         return lostNames.isEmpty() ? Optional.empty() : Optional.of(PROBLEM);
+    }
+
+    /** True while some node's receipts have not been compared in this epoch, for at most {@code timeout}. */
+    public boolean isComparisonPending(Duration timeout) {
+        return !comparedNodes.containsAll(nodes)
+                && Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) < 0;
     }
 
     /**
@@ -215,6 +223,9 @@ public final class RollbackDetector implements AutoCloseable {
                     .flatMap(batch -> Stream.of(client.callEndpoint(
                             node, ReceiptDirectory.READ_RECEIPTS, batch.toArray(String[]::new), CALL_TIMEOUT)))
                     .forEach(encoded -> lostReceipts.putIfAbsent(encoded.name(), Receipt.decodeReceipt(encoded)));
+        }
+        if (namePrefix.isEmpty()) {
+            comparedNodes.add(node);
         }
         return names;
     }

@@ -51,6 +51,7 @@ class ArchiveMaintenanceTest extends RegistryFixture {
     void shouldDeleteTheScheduleAndTheExpiredBuildOfAFinishedRun() throws Exception {
         finishRun();
 
+        maintenance.expireBuilds();
         maintenance.maintainArchives();
 
         assertThat(archives.countUnderReplicated(inputDigests)).isEqualTo(inputDigests.size());
@@ -61,9 +62,11 @@ class ArchiveMaintenanceTest extends RegistryFixture {
     void shouldDeleteNothingThatARegistryRestoredDuringTheEpochNeeds() throws Exception {
         restartRegistry(directory.resolve("original"), directory.resolve("current"));
         finishRun();
+        maintenance.expireBuilds();
         maintenance.maintainArchives();
 
         restartRegistry(directory.resolve("original"), directory.resolve("restored"));
+        maintenance.expireBuilds();
         maintenance.maintainArchives();
 
         for (String digest : inputDigests) {

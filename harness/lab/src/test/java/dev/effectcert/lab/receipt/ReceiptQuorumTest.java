@@ -1,14 +1,18 @@
 package dev.effectcert.lab.receipt;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.transport.Address;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +38,20 @@ class ReceiptQuorumTest {
         assertThat(quorums)
                 .filteredOn(nodes -> nodes.size() == holders.size() - 1)
                 .hasSize(coordinatorCount == 1 ? agentCount : holders.size());
+    }
+
+    @Test
+    void shouldRequireAQuorumOnlyForARunThatIsOlderThanThisProcess() {
+        List<Address> holders =
+                IntStream.rangeClosed(1, 4).mapToObj(Address::ofLoopback).toList();
+        ReceiptQuorum quorum = new ReceiptQuorum(holders, holders.subList(2, 4));
+        Set<Address> secondMachine = Set.of(holders.get(1), holders.get(3));
+
+        assertThatCode(() -> quorum.checkNodes(secondMachine, Instant.now())).doesNotThrowAnyException();
+        assertThatThrownBy(() -> quorum.checkNodes(secondMachine, Instant.EPOCH))
+                .hasMessageContaining("needs receipts");
+        assertThatThrownBy(() -> quorum.checkNodes(Set.of(holders.get(1)), Instant.now()))
+                .hasMessageContaining("needs receipts");
     }
 
     private static boolean isAccepted(ReceiptQuorum quorum, Set<Address> nodes) {

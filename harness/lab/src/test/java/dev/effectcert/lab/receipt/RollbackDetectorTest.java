@@ -16,6 +16,7 @@ import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.verdict.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -205,6 +206,18 @@ class RollbackDetectorTest extends RegistryFixture {
                 .returns(isCancelled, RunRecord::cancelRequested);
         startEpoch(nodes);
         assertThat(detector.findProblem()).isEmpty();
+    }
+
+    @Test
+    void shouldHaveAPendingComparisonWhileANodeIsDown() {
+        assertThat(detector.isComparisonPending(Duration.ofDays(1))).isFalse();
+
+        startEpoch(List.of(
+                nodes.getFirst(),
+                Address.ofLoopback(addResource(PortReservation.reserve()).getPort())));
+
+        assertThat(detector.isComparisonPending(Duration.ofDays(1))).isTrue();
+        assertThat(detector.isComparisonPending(Duration.ZERO)).isFalse();
     }
 
     /** No node then holds any trace of the verdict. */
