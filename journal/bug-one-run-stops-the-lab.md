@@ -16,6 +16,9 @@
 
 A coordinator with a larger heap starts each count again.
 
+The first script now gets 422. With 5,000,000 steps, just within the estimate, the coordinator ran out of heap three times before the seal. It then stayed up for the
+remaining 2 minutes without the provisional judge, and another team's run passed. The large run was not followed to its end.
+
 **Not chosen.** Counting every takeover against every running run would let a failing machine, or another team's run, end a correct run. A child process for the judge would contain a crash at once, but always be cold.
 
 **Tests.** `HeapEstimateTest`, `RunWorkerTest`, `SharedJudgeTest`, and `CoordinatorTakeoverTest.shouldSignPlainReportOnceRenderingHasEndedThreeCoordinators`.

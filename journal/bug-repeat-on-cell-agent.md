@@ -18,6 +18,7 @@ A second reader found two holes in the first version. A pause after an experimen
 a stall of its host is recorded only when it ends, so the record may be lost.
 
 **Tests.** `DroppedAgentTest`, with twins for a shorter stall, a stall with records in it, a second repeat, a released or short hold, and `exactly-once`. One of its cases expected a pass for an unexcused repeat, and now expects `runner_blocked`.
-A real run of the correct `effectively-once` variant, whose cell-only agent was paused five times for 4.1 s and then killed, passed. Faults explained all its repeats, so it did not reach the new rule.
+Two real runs of the correct `effectively-once` variant, whose cell-only agent was paused five and ten times for 4.1 s and then killed, passed. Faults explained all their repeats, so only
+scripted histories have reached the new rule. The audit's seed 502 was not run again.
 
 **Cost.** As with any loss, a defect that coincides with such a pause or hold passes unless it recurs. A correct engine is `runner_blocked` if its agent dies between a repeat and the record of another excuse, or stalls for less than a lease beside a repeat.
