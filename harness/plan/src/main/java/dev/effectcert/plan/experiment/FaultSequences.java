@@ -62,7 +62,10 @@ final class FaultSequences {
     }
 
     private Stream<ActionKind> streamDisplacements() {
-        return catalog.hasLease() ? Stream.of(ActionKind.PAUSE_HOST, ActionKind.PARTITION_HOST) : Stream.empty();
+        if (catalog.hasLease()) {
+            return Stream.of(ActionKind.PAUSE_HOST, ActionKind.PARTITION_HOST);
+        }
+        return manifest.timings().takeoverTimeout() == null ? Stream.empty() : Stream.of(ActionKind.RESET_CONNECTIONS);
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.OwnershipKind;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
@@ -255,6 +256,30 @@ class EnumeratorTest {
                         experiment.injections().getLast().point().equals(Point.atStep(Point.Kind.EFFECT, 3)))
                 .hasSize(4)
                 .allMatch(experiment -> experiment.workflow().equals(new WorkflowShape(4, false, 0, 3, 0)));
+    }
+
+    @Test
+    void shouldDisplaceOwnerOfAConnectionByAReset() {
+        Manifest manifest = new Manifest(
+                MANIFEST.name(),
+                null,
+                MANIFEST.guarantee(),
+                OwnershipKind.CONNECTION,
+                MANIFEST.files(),
+                MANIFEST.capabilities(),
+                MANIFEST.timings(),
+                MANIFEST.host(),
+                MANIFEST.services());
+
+        assertThat(Enumerator.listOptional(manifest, TRACE, 1, 0))
+                .map(Experiment::injections)
+                .contains(List.of(
+                        new Injection(
+                                Point.atStep(Point.Kind.GATE, 0),
+                                ActionKind.RESET_CONNECTIONS,
+                                Release.SUCCESSOR_AT_GATE),
+                        new Injection(
+                                Point.atStep(Point.Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE)));
     }
 
     @Test
