@@ -13,6 +13,7 @@ import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.experiment.interpreter.state.TestedSchedule;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
@@ -148,8 +149,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
             return Decision.PASS;
         }
         Trigger trigger = new Trigger(cell.getSender(message.host()), message, null);
+        boolean isPeriodic =
+                workflow instanceof TestedSchedule || !workflow.listHeldGates().isEmpty();
         Optional<ActiveInjection> started = passPoints(
-                        matcher.matchMessage(message, workflow.getEffectCount()), trigger)
+                        matcher.matchMessage(message, workflow.getEffectCount(), isPeriodic), trigger)
                 .or(() -> findAckPoint(message).flatMap(point -> passPoints(List.of(point), trigger)));
         Decision decision = injections
                 .offerToActions(action ->

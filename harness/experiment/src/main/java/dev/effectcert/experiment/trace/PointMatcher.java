@@ -33,8 +33,12 @@ public final class PointMatcher {
         this.workflowId = workflowId;
     }
 
-    /** Lists the points that {@code message} matches. Must be called for each message, in the order of arrival. */
-    public List<Point> matchMessage(Message message, int effectCount) {
+    /**
+     * Lists the points that {@code message} matches. Must be called for each message, in the order of arrival.
+     *
+     * @param isPeriodic whether a repeated request is now a heartbeat or a tick's, rather than a further operation
+     */
+    public List<Point> matchMessage(Message message, int effectCount, boolean isPeriodic) {
         long transaction = message.transactionId();
         if (message.containsText(workflowId)) {
             namingTransactions.add(transaction);
@@ -54,29 +58,29 @@ public final class PointMatcher {
                     case ANY -> true;
                 })
                 .map(filter -> new Point(kind, effectCount, message.shape(), filter));
-        int variant = assignVariant(message, effectCount);
+        int variant = assignVariant(message, effectCount, isPeriodic);
         Point variantPoint = new Point(kind, effectCount, message.shape(), Filter.NAMES_WORKFLOW, variant);
         return Stream.concat(points, variant > 1 ? Stream.of(variantPoint) : Stream.empty())
                 .toList();
     }
 
     /**
-     * Tells apart the operations that share a route or a command. Returns 0 if {@code message} has no variant. The shape
-     * of an SQL request is its whole statement, and its words depend on whether that was prepared earlier.
+     * Tells apart the operations that share a statement, a route or a command. Returns 0 if {@code message} has no
+     * variant. The words of an SQL request depend on whether it was prepared earlier, so only its order counts.
      */
-    private int assignVariant(Message message, int effectCount) {
+    private int assignVariant(Message message, int effectCount, boolean isPeriodic) {
         boolean isSql = message.protocol() == Protocol.POSTGRES || message.protocol() == Protocol.MYSQL;
-        if (message.kind() == Message.Kind.REQUEST && !isSql && namingTransactions.contains(message.transactionId())) {
-            Set<String> words = WORD.matcher(message.content())
+        if (message.kind() == Message.Kind.REQUEST && namingTransactions.contains(message.transactionId())) {
+            Set<String> words = WORD.matcher(isSql ? "" : message.content())
                     .results()
                     .map(MatchResult::group)
                     .collect(Collectors.toSet());
             List<Set<String>> variants =
                     variantWords.computeIfAbsent(new ShapeAtStep(message.shape(), effectCount), _ -> new ArrayList<>());
-            if (!variants.contains(words) && variants.size() < MAX_VARIANT_COUNT) {
+            if ((!isPeriodic || !variants.contains(words)) && variants.size() < MAX_VARIANT_COUNT) {
                 variants.add(words);
             }
-            variantsByExchange.put(message.exchangeId(), variants.indexOf(words) + 1);
+            variantsByExchange.put(message.exchangeId(), variants.lastIndexOf(words) + 1);
         }
         return variantsByExchange.getOrDefault(message.exchangeId(), 0);
     }

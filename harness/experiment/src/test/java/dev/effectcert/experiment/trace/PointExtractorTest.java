@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PointExtractorTest {
     private static final Experiment BASE = new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of());
@@ -43,8 +44,8 @@ class PointExtractorTest {
         }
 
         private void addMessage(Message message) {
-            observations.add(
-                    new Observation(matcher.matchMessage(message, effectCount), message, faultCount, true, isAtGate));
+            observations.add(new Observation(
+                    matcher.matchMessage(message, effectCount, isAtGate), message, faultCount, true, isAtGate));
         }
     }
 
@@ -89,8 +90,9 @@ class PointExtractorTest {
 
     @Test
     void shouldAddVariantForRequestWithOtherWordsButNotForOtherNumbers() {
-        Run run = new Run()
-                .addExchange(1, "call renew workflow-1 1000", Outcome.NONE)
+        Run run = new Run();
+        run.isAtGate = true;
+        run.addExchange(1, "call renew workflow-1 1000", Outcome.NONE)
                 .addExchange(2, "call renew workflow-1 2000", Outcome.NONE)
                 .addExchange(3, "call claim workflow-9", Outcome.NONE)
                 .addExchange(4, "call commit workflow-1", Outcome.NONE);
@@ -179,6 +181,32 @@ class PointExtractorTest {
 
         assertThat(trace.points()).map(Point::shape).contains("prepare", "execute", "notify");
         assertThat(trace.backgroundPoints()).map(Point::shape).containsExactly("prepare", "prepare");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"POSTGRES", "MYSQL", "RESP"})
+    void shouldAddVariantForEachRepetitionOfAStatementExceptAtAGate(Protocol protocol) {
+        PointMatcher matcher = new PointMatcher("workflow-1");
+        Message insert = new Message(
+                0,
+                0,
+                "store",
+                0,
+                0,
+                0,
+                protocol,
+                Message.Kind.REQUEST,
+                "INSERT",
+                Outcome.UNKNOWN,
+                0,
+                false,
+                "INSERT workflow-1");
+
+        assertThat(Stream.of(false, true, true, false, false)
+                        .map(isAtGate -> matcher.matchMessage(insert, 0, isAtGate)
+                                .getLast()
+                                .variant()))
+                .containsExactly(null, null, null, 2, 3);
     }
 
     @Test
