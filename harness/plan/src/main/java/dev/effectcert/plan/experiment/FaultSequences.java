@@ -82,6 +82,8 @@ final class FaultSequences {
                         new Injection(FIRST_GATE, ActionKind.CRASH_HOST, SUCCESSOR_AT_GATE),
                         SLOW_FIRST_STEP)),
                 Stream.of(FIRST_GATE, FIRST_EFFECT)
+                        // A reset does not stop an owner that is past its gate, so the next gate would be its own.
+                        .filter(point -> point.equals(FIRST_GATE) || displacement != ActionKind.RESET_CONNECTIONS)
                         .flatMap(point -> Stream.of(1, 2, 3)
                                 .map(lastStep -> List.of(
                                         new Injection(point, displacement, NEXT_STEP_AT_GATE),

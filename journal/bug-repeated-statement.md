@@ -1,0 +1,18 @@
+# A statement that a step sends twice was faulted only the first time
+
+**Found by** an independent test of the clients.
+
+**Symptom.** An `exactly-once` engine that appends every event with one unfenced `INSERT` passed all of `thorough`.
+
+**Cause.** A point was a shape's first occurrence. Further requests were told apart only by their words, and never in SQL.
+
+**Fix.** In every protocol, each further request that names the workflow is a variant, up to 8 for a shape and step. While a gate is held, and in a schedule, repetitions are taken for periodic as before.
+
+**Options that failed.** Words alone were rejected: they miss a state that is a number, and in SQL depend on whether the statement was prepared. Counting at a gate would make each heartbeat a point.
+
+**Tests.** `PointExtractorTest.shouldAddVariantForEachRepetitionOfAStatementExceptAtAGate`. The older test of variants now sends its two renewals at a gate.
+The tester's script first failed the engine in the load, which proves nothing about this fix. Without `--fail-fast`, the partitions at variants 2 and 3 failed it.
+
+**Cost.** More optional experiments for such engines. The numbers of variants can differ from those in an earlier run.
+
+**Not examined.** The reply of a poll that shares its shape with other operations, and MongoDB's `commitTransaction`, may still be no points.
