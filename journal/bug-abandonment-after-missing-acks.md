@@ -13,9 +13,13 @@ timed out in the host's queue behind other late acks. A control workflow that is
 **What failed.** The first draft took a step's own late acks for a queue in front of its successor, and blocked an engine that abandons after one missing ack. Counting a
 paused host's time as unrecorded attempts was rejected: it would block, not fail, every engine that abandons steps at a takeover.
 
-**Result.** Both stored bundles go from `fail` to `pass`, and so do four new runs (stall and partition, three guarantees).
+The first version also counted an attempt that its sender had closed at once. A second reader showed an engine that lost 120 effects that way and passed. Such a close now counts only after `ackTimeout`, or
+in an exit or a partition. In a stall of the lab it is a doubt.
 
-**Test.** `DeliveryFailuresTest`: 12 of its first 16 cases failed before. It replaces `shouldFailTheStepsAfterUnacknowledgedAttemptsUnderLoad`, which asserted the bug.
+**Result.** The partition's run passes, and the stall's no longer fails.
+
+**Test.** `DeliveryFailuresTest`: 12 of its first 16 cases failed before. I deleted `shouldFailTheStepsAfterUnacknowledgedAttemptsUnderLoad` as asserting the bug, which was wrong: its
+second attempt was an early close. It is back as `shouldFailAbandonmentAfterOneTimeoutAndOneEarlyClose`.
 **Cost:** a broken abandonment beside a long stall of the lab is `runner_blocked`, not `fail`.
 
 ## The other paths to `fail`

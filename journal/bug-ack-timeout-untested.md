@@ -5,7 +5,7 @@
 **Cause.** The withheld ack ended at the experiment's timeout, or as soon as the workflow was complete, by closing the connection. The engine then took its path for a closed connection.
 
 **Fix.** A completion ends the hold only after a retry. If the sender has neither closed, retried nor continued when the hold times out, later than `ackTimeout` and `redeliveryHorizon`, the run is `blocked` as
-`ack-timeout-not-observed`. The same build now gets that.
+`ack-timeout-not-observed`. The same build now gets that. At first the hold could end before that time, as a second reader showed, so it now lasts at least that long.
 
 **Open.** An `executionId` that is derived from the step hides the repeats of ungated steps, unless a gated step runs twice. A correct engine's first run may be named by the step and a run number, and looks the same. A `takeoverTimeout`
 that is declared too low lets shorter faults explain a repeat, but an engine that repeats then behaves exactly like one with that lease.

@@ -15,6 +15,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
@@ -107,7 +108,7 @@ final class QuietTracker {
             case AgentStalled stall -> stall.durationNs() > canaryLapseNs;
             // So is a host that hangs.
             case HostStalled stall -> stall.durationNs() > canaryLapseNs && !jumpedCells.contains(cell);
-            case ServiceDelayed _, StatusDelayed _, ConnectionClosed _ -> false;
+            case ServiceDelayed _, StatusDelayed _, ConnectionClosed _, ConnectionClosedByHost _ -> false;
             case InvalidRequest _, AttemptRefused _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ ->
                 true;
             default -> false;

@@ -15,6 +15,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
@@ -63,6 +64,7 @@ class QuietTrackerTest {
         tracker.observeEvent(new AbortedRequest(HOST, Routes.EFFECTS), 30);
         tracker.observeEvent(new ServiceDelayed(HOST, "GET /poll", 20, 20), 40);
         tracker.observeEvent(new StatusDelayed(HOST, 20), 50);
+        tracker.observeEvent(new ConnectionClosedByHost(HOST, 20), 60);
         assertThat(tracker.getAccruedNs(100)).isEqualTo(90);
 
         tracker.observeEvent(GatewayFixture.createAttempt("a"), 100);

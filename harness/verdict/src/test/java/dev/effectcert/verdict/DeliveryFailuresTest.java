@@ -48,6 +48,27 @@ class DeliveryFailuresTest {
         script.delayAck(A, CONNECTION_CLOSED, 10, 1010).assertReasons(NO_LOST_EFFECT);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void shouldFailAbandonmentAfterAttemptsThatTheirSenderClosedEarly(Guarantee guarantee) {
+        var script = scriptAbandonment(guarantee, Purpose.LOAD)
+                .sendEffect(A, "first", 10, 110)
+                .delayAck(A, CONNECTION_CLOSED, 10, 15)
+                .delayAck(A, CONNECTION_CLOSED, 110, 115);
+        script.assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+        script.stallAgent(-2500, 9).assertReasons(NO_LOST_EFFECT, HARNESS_STALLED);
+        script.partitionHost(A, Partition.Target.WITNESS, -2500, 9).assertReasons(NO_LOST_EFFECT);
+    }
+
+    @Test
+    void shouldFailAbandonmentAfterOneTimeoutAndOneEarlyClose() {
+        scriptAbandonment(Guarantee.EFFECTIVELY_ONCE, Purpose.LOAD)
+                .sendEffect(A, "first", 10, 1100)
+                .delayAck(A, CONNECTION_CLOSED, 10, 1010)
+                .delayAck(A, CONNECTION_CLOSED, 1100, 1200)
+                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+    }
+
     @Test
     void shouldFailAnEffectThatIsMissingWithoutAReport() {
         var script = timeOutTwice(scriptAbandonment());

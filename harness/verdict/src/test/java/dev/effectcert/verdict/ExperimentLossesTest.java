@@ -13,6 +13,7 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.Requirement.NO_LOST_EFFECT;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -301,6 +302,28 @@ class ExperimentLossesTest {
                 .sendEffect(A, "first", 3700)
                 .sendEffect(B, "second", 3800)
                 .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldCountACloseAfterAnUnrequestedMessageOnlyDuringALongHold() {
+        var script = scriptConnectionOwnership().addEvent(1000, new ConnectionClosed(A, false, false, true));
+        script.assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+        script.injectFault(Fault.Kind.PAUSE, A, 20, 3000).assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    /** No record tells the connection that owns a step from an idle pooled one. */
+    @Test
+    void knownIssueSilentCloseOfAnUnrelatedConnectionExcusesARepeat() {
+        var script = scriptConnectionOwnership();
+        for (long timeMs = -5000; timeMs <= 5000; timeMs += 1000) {
+            script.addEvent(timeMs, new ConnectionClosed(A, false, false));
+        }
+
+        assertThatThrownBy(() -> assertThat(script.getRepeat().reason().isPermittedRepeat())
+                        .as("a repeat beside routine closes")
+                        .isFalse())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("a repeat beside routine closes");
     }
 
     @Test

@@ -129,6 +129,13 @@ class MissingEffectClassifierTest {
                 .assertReasons(NO_LOST_EFFECT);
     }
 
+    @Test
+    void shouldAcceptTheLossOfAnyHostInAnExperiment() {
+        var first = scriptMissingSuccessor(PlannedWorkflow.Purpose.SCENARIO, Guarantee.AT_MOST_ONCE);
+        var script = new StepScript(first.history, first.step + 1).abandonStep(2500);
+        showIds(script).injectFault(CRASH, REMOTE, 10, 3000).assertReasons(NO_LOST_EFFECT);
+    }
+
     /** The crashed host can have claimed the step by a key of the engine's own, which leaves no record. */
     @Test
     void knownIssueLossOfAnyHostExcusesAStepThatASharedQueueAbandoned() {
@@ -237,7 +244,11 @@ class MissingEffectClassifierTest {
     }
 
     private static StepScript scriptMissingSuccessor(PlannedWorkflow.Purpose purpose) {
-        History history = History.create(Guarantee.EFFECTIVELY_ONCE);
+        return scriptMissingSuccessor(purpose, Guarantee.EFFECTIVELY_ONCE);
+    }
+
+    private static StepScript scriptMissingSuccessor(PlannedWorkflow.Purpose purpose, Guarantee guarantee) {
+        History history = History.create(guarantee);
         PlannedWorkflow workflow = history.plan.getWorkflows().stream()
                 .filter(each -> each.purpose() == purpose && each.group() == 0 && each.stepCount() > 1)
                 .findFirst()

@@ -1,6 +1,7 @@
 package dev.effectcert.evidence.event;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The life cycle and the responsiveness of the engine's processes. */
 public sealed interface HostEvent extends Event {
@@ -74,8 +75,18 @@ public sealed interface HostEvent extends Event {
      *
      * @param requestPending whether the connection was refused, or a framed request on it was unanswered
      * @param dataUnanswered whether no reply had followed the host's last data in an unframed protocol
+     * @param afterMessage whether it directly followed an unrequested message in an unframed protocol, which may have ended
+     *     a stream in order. Null before version 0.4.0, which did not record such an end
      */
-    record ConnectionClosed(Sender sender, boolean requestPending, boolean dataUnanswered) implements HostEvent {}
+    record ConnectionClosed(
+            Sender sender,
+            boolean requestPending,
+            boolean dataUnanswered,
+            @Nullable Boolean afterMessage) implements HostEvent {
+        public ConnectionClosed(Sender sender, boolean requestPending, boolean dataUnanswered) {
+            this(sender, requestPending, dataUnanswered, false);
+        }
+    }
 
     /** The host itself closed a connection to a service or a peer that had been open for {@code ageNs}, and not briefly. */
     record ConnectionClosedByHost(Sender sender, long ageNs) implements HostEvent {}

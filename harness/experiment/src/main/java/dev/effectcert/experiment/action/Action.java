@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -65,5 +66,10 @@ public interface Action {
     /** Returns whether the action takes over {@code ack}. */
     default boolean takeAck(Attempt attempt, PendingResponse ack) {
         return false;
+    }
+
+    /** Returns the least time for which the action stays in effect while it is not ready to heal. */
+    default Duration getMinimumTimeout() {
+        return Duration.ZERO;
     }
 }

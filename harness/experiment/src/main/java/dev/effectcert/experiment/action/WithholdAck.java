@@ -2,6 +2,8 @@ package dev.effectcert.experiment.action;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.protocol.manifest.Timings;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,15 @@ final class WithholdAck implements Action {
     public boolean isReadyToHeal() {
         return !Objects.requireNonNull(withheldAck).isConnectionOpen()
                 || (hasRetry && context.workflow().isCompleted());
+    }
+
+    /** A sender that has timed out on an open connection may retry as late as this. */
+    @Override
+    public Duration getMinimumTimeout() {
+        Timings timings = context.times().getTimings();
+        return timings.ackTimeout()
+                .plus(timings.redeliveryHorizon())
+                .plus(context.times().getReactionTime());
     }
 
     @Override

@@ -208,7 +208,7 @@ final class ActiveInjection {
                                 && times.isUnambiguous(stateAge.getElapsedTime());
                 };
         Duration timeout = injection.release() == Release.LAST_RETRY ? times.getRetryTimeout() : times.getHoldTimeout();
-        if (isDue || stateAge.hasReached(timeout)) {
+        if (isDue || (stateAge.hasReached(timeout) && stateAge.hasReached(action.getMinimumTimeout()))) {
             recordEvent(new ActionReleased(index, !isDue));
             enterState(State.HEALING);
         }

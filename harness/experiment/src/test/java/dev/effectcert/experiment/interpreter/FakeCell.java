@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.interpreter;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
@@ -20,6 +21,7 @@ import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.HostSpec;
@@ -126,9 +128,17 @@ final class FakeCell implements Cell, Interception {
     }
 
     FakeCell(WorkflowShape shape, Precondition precondition, Injection... injections) {
+        this(new HoldTimes(PLAN), shape, precondition, injections);
+    }
+
+    FakeCell(Duration redeliveryHorizon, Injection... injections) {
+        this(createHoldTimes(redeliveryHorizon), WorkflowShape.TWO_STEPS, Precondition.NONE, injections);
+    }
+
+    private FakeCell(HoldTimes times, WorkflowShape shape, Precondition precondition, Injection... injections) {
         idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
         Experiment experiment = new Experiment(shape, precondition, List.of(injections));
-        interpreter = new Interpreter(this, new HoldTimes(PLAN), idleTraffic, experiment, /* isTraced= */ false);
+        interpreter = new Interpreter(this, times, idleTraffic, experiment, /* isTraced= */ false);
         interpreter.advanceExperiment();
     }
 
@@ -178,6 +188,12 @@ final class FakeCell implements Cell, Interception {
 
     <T> List<T> listEvents(Class<T> type) {
         return recorder.events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    private static HoldTimes createHoldTimes(Duration redeliveryHorizon) {
+        ObjectNode manifest = Json.MAPPER.valueToTree(PLAN.getManifest());
+        manifest.withObject("timings").set("redeliveryHorizon", Json.MAPPER.valueToTree(redeliveryHorizon));
+        return new HoldTimes(Plan.create(1, PLAN.getProfile(), Json.MAPPER.convertValue(manifest, Manifest.class)));
     }
 
     private Attempt createAttempt(int host, int step) {

@@ -105,9 +105,10 @@ final class ConnectionMonitor implements ConnectionObserver {
         boolean isRequestPending =
                 cause == CloseCause.REFUSED || startTimesNs.keySet().stream().anyMatch(Request::isFramed);
         // A framed protocol announces an orderly end. In any other, it directly follows a final reply.
-        boolean isOrderly = hasUnframedRequest && startTimesNs.isEmpty() && isReplying && host.isRecent(lastIncomingNs);
-        if (isRequestPending || !isOrderly) {
-            host.recordClosure(isRequestPending, !isRequestPending && !startTimesNs.isEmpty());
+        boolean isAfterData = hasUnframedRequest && startTimesNs.isEmpty() && host.isRecent(lastIncomingNs);
+        if (isRequestPending || !(isAfterData && isReplying)) {
+            host.recordClosure(
+                    isRequestPending, !isRequestPending && !startTimesNs.isEmpty(), !isRequestPending && isAfterData);
         }
     }
 }

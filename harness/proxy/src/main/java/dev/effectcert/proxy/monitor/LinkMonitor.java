@@ -95,9 +95,9 @@ public final class LinkMonitor implements LinkObserver {
         }
     }
 
-    void recordClosure(boolean isRequestPending, boolean isDataUnanswered) {
+    void recordClosure(boolean isRequestPending, boolean isDataUnanswered, boolean isAfterMessage) {
         if (!isStopped) {
-            recorder.recordEvent(new ConnectionClosed(sender, isRequestPending, isDataUnanswered));
+            recorder.recordEvent(new ConnectionClosed(sender, isRequestPending, isDataUnanswered, isAfterMessage));
         }
     }
 }

@@ -113,7 +113,8 @@ class LinkMonitorTest {
 
         assertThat(recorder.events)
                 .filteredOn(ConnectionClosed.class::isInstance)
-                .containsExactly(new ConnectionClosed(HOST, false, false), new ConnectionClosed(HOST, false, false));
+                .containsExactly(
+                        new ConnectionClosed(HOST, false, false, true), new ConnectionClosed(HOST, false, false, true));
     }
 
     @Test

@@ -111,10 +111,23 @@ final class DeliveryFailures {
 
     private boolean isAckMissing(Recorded<Attempt> attempt) {
         // A held attempt is recorded on its release, and its ack then looks prompt.
-        return hasAnomaly(attempt, ack -> ack.outcome() != AckOutcome.LATE || ack.delayNs() >= timeouts.ackNs())
+        return hasAnomaly(attempt, ack -> switch (ack.outcome()) {
+                    case WITHHELD, DROPPED -> true;
+                    case LATE -> ack.delayNs() >= timeouts.ackNs();
+                    // A sender that closes its connection early, under no fault, was denied nothing.
+                    case CONNECTION_CLOSED ->
+                        ack.delayNs() + getRecordDelayNs() >= timeouts.ackNs() || isInterrupted(attempt, ack);
+                })
                 || streamDisturbances(attempt.event().sender(), Kind.WITNESS_PARTITION::equals)
                         .filter(partition -> partition.period().getLengthNs() >= timeouts.ackNs())
                         .anyMatch(partition -> Math.abs(attempt.timeNs() - partition.getEndNs()) <= getRecordDelayNs());
+    }
+
+    private boolean isInterrupted(Recorded<Attempt> attempt, AckAnomaly ack) {
+        TimeRange wait = new TimeRange(attempt.timeNs() - timeouts.stallNs(), attempt.timeNs() + ack.delayNs());
+        return streamDisturbances(attempt.event().sender(), Set.of(Kind.EXIT, Kind.WITNESS_PARTITION)::contains)
+                .filter(fault -> fault.kind() == Kind.EXIT || fault.period().getLengthNs() >= timeouts.ackNs())
+                .anyMatch(fault -> fault.period().overlapsRange(wait));
     }
 
     private boolean hasAnomaly(Recorded<Attempt> attempt, Predicate<AckAnomaly> condition) {

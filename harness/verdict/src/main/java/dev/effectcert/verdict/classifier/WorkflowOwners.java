@@ -1,6 +1,5 @@
 package dev.effectcert.verdict.classifier;
 
-import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
@@ -42,13 +41,14 @@ final class WorkflowOwners {
 
     /**
      * Selects the hosts that the records connect with {@code step}. A host can claim from a shared queue, and claim a
-     * retry or a workflow's first step, by a key of the engine's own, so every host counts then.
+     * workflow's first step, by a key of the engine's own, so every host counts then.
      *
      * @param opening the first attempt of the last step before it that was not abandoned, or else the submission
      */
     Predicate<Sender> selectCandidates(StepRecords step, Recorded<?> opening) {
+        // Only the load's workflows resemble the controls. A retry, a timer or a signal can move a workflow.
         if (!areOwnersVisible
-                || !step.listEvents(BodyFailed.class).isEmpty()
+                || getWorkflow(step).purpose() != PlannedWorkflow.Purpose.LOAD
                 || !(opening.event() instanceof Attempt previous)) {
             return _ -> true;
         }

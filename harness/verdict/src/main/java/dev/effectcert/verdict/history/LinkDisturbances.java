@@ -133,8 +133,10 @@ public final class LinkDisturbances {
     private void addClosedConnections(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
         for (Recorded<ConnectionClosed> closure : log.listEvents(ConnectionClosed.class)) {
             // A lease outlives an idle connection, and a crash and the connections that it closes are one loss.
-            boolean isFact =
-                    closure.event().requestPending() || plan.getManifest().hasConnectionOwnership();
+            boolean isFact = closure.event().requestPending()
+                    || (plan.getManifest().hasConnectionOwnership()
+                            && (!Boolean.TRUE.equals(closure.event().afterMessage())
+                                    || isDuringLongHold(plan, closure, disturbances)));
             if ((isFact || closure.event().dataUnanswered())
                     && disturbances
                             .streamServiceOutages()
@@ -149,22 +151,35 @@ public final class LinkDisturbances {
         }
     }
 
+    /** A session's timeout and the routine end of a stream look alike, and only a hold gives cause for the former. */
+    private static boolean isDuringLongHold(Plan plan, Recorded<ConnectionClosed> closure, Disturbances disturbances) {
+        return streamLongHolds(plan, closure.event().sender(), closure.getAgent(), disturbances)
+                .anyMatch(hold -> hold.period().containsTime(closure.timeNs()));
+    }
+
+    private static Stream<Disturbance> streamLongHolds(Plan plan, Sender sender, int agent, Disturbances disturbances) {
+        return disturbances
+                .streamForHost(sender.host(), agent)
+                .filter(hold -> hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
+                .filter(hold -> sender.equals(hold.sender()) && hold.period().getLengthNs() >= getLongHoldNs(plan));
+    }
+
+    private static long getLongHoldNs(Plan plan) {
+        return Plan.listTimeouts(plan.getManifest().timings()).getLast().toNanos();
+    }
+
     /**
      * A host may close a connection whose heartbeats the harness has held, and so lose the steps that it owns through it.
      * One hold is one loss, however many connections either side closes.
      */
     private void addTimedOutConnections(Plan plan, RunLog log, Disturbances disturbances) {
-        long timeoutNs =
-                Plan.listTimeouts(plan.getManifest().timings()).getLast().toNanos();
+        long timeoutNs = getLongHoldNs(plan);
         Set<List<RecordId>> usedHolds = new HashSet<>();
         for (Recorded<ConnectionClosedByHost> closure : log.listEvents(ConnectionClosedByHost.class)) {
             Sender sender = closure.event().sender();
             long openedNs = closure.timeNs() - closure.event().ageNs();
-            disturbances
-                    .streamForHost(sender.host(), closure.getAgent())
-                    .filter(hold -> hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
-                    .filter(hold -> sender.equals(hold.sender()))
-                    .filter(hold -> hold.period().getLengthNs() >= timeoutNs && openedNs <= hold.getStartNs())
+            streamLongHolds(plan, sender, closure.getAgent(), disturbances)
+                    .filter(hold -> openedNs <= hold.getStartNs())
                     .filter(hold -> new TimeRange(hold.getStartNs() + timeoutNs / 2, hold.getEndNs() + stallNs)
                             .containsTime(closure.timeNs()))
                     .findFirst()
