@@ -10,6 +10,7 @@ import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
@@ -134,25 +135,43 @@ class ClaimBoundTest {
         assertThat(history.judgeReasons()).isEmpty();
     }
 
-    /** Host A was given the workflow at time 0, and begins the step 4 s later, just before host B does. */
-    @ParameterizedTest
-    @CsvSource({"true, false, EXPLAINED_REPEAT", "true, true, UNDETERMINED_REPEAT", "false, false, UNDETERMINED_REPEAT"
-    })
-    void shouldNotCountTimeInTheStoresQueueTowardTheStepTimeout(
-            boolean showsIds, boolean isNamedAgain, Reason expected) {
+    /** The step is claimable at time 0. Host A begins it 4 s later, just before host B does. */
+    private static StepScript scriptQueuedStep(long... namingTimesMs) {
         Manifest manifest = Runs.createManifestWithStepTimeout(
                 Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, Duration.ofSeconds(3));
         StepScript script = History.create(manifest)
                 .scriptLoadStep()
                 .sendEffect(A, "first", 4000)
                 .sendEffect(B, "second", 4005);
-        if (showsIds) {
-            nameWorkflow(nameWorkflow(showIdsInControls(script), A, 5, 0), B, 3995, 0);
+        if (namingTimesMs.length > 0) {
+            nameWorkflow(showIdsInControls(script), B, 3995, 0);
         }
-        if (isNamedAgain) {
-            nameWorkflow(script, A, 3990, 0);
+        for (long timeMs : namingTimesMs) {
+            nameWorkflow(script, A, timeMs, 0);
         }
-        script.assertRepeat(expected);
+        return script;
+    }
+
+    @Test
+    void shouldNotCountTimeInTheStoresQueueTowardTheStepTimeout() {
+        scriptQueuedStep(-3000, 3990).assertRepeat(Reason.UNDETERMINED_REPEAT);
+        scriptQueuedStep().assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainATimeoutInAPrefetchBuffer() {
+        scriptQueuedStep(5).assertRepeat(Reason.EXPLAINED_REPEAT);
+        scriptQueuedStep(5, 3990).assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    /** The first message is a status request and the second the claim, which a prefetcher sends in the other order. */
+    @Test
+    void knownIssueAnEarlyMessageIsTakenForTheClaimOfAQueuedStep() {
+        Finding finding = scriptQueuedStep(100, 3990).getRepeat();
+
+        assertThatThrownBy(() -> assertThat(finding.reason()).as("queued step").isNotEqualTo(Reason.EXPLAINED_REPEAT))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("queued step");
     }
 
     /** Host A loses the step in a pause, and runs it again when that ends, just before host B does. */

@@ -243,17 +243,18 @@ class LossMatcherTest {
                 .assertRepeat(expected);
     }
 
-    /** A cell shows that a restarted host resends after {@code cellDelayMs}. The load's delivery follows its restart by 33 s. */
+    /** A cell shows that a restarted host resends after {@code cellDelayMs}. The horizon is 3 s, and the recovery deadline 10 s. */
     @ParameterizedTest
-    @CsvSource({"33000, EXPLAINED_REPEAT", "100, UNDETERMINED_REPEAT"})
-    void shouldAllowAnOutboxTheDelayThatACellShows(long cellDelayMs, Reason expected) {
+    @CsvSource({"2900, 15500, EXPLAINED_REPEAT", "100, 15500, UNDETERMINED_REPEAT", "33000, 36000, UNDETERMINED_REPEAT"
+    })
+    void shouldAllowAnOutboxTheDelayThatACellShows(long cellDelayMs, long resendMs, Reason expected) {
         StepScript script = scriptStep()
                 .injectFault(CRASH, A, 20, 3000)
                 .addEvent(25, new HostExited(A, 137, true))
                 .addEvent(2800, new HostStarting(RESTARTED_A))
                 .sendEffect(B, "second", 2100)
                 .completeWorkflow(2200)
-                .sendEffect(RESTARTED_A, "first", 36_000);
+                .sendEffect(RESTARTED_A, "first", resendMs);
         PassingRun run = new PassingRun(script.history);
 
         script.addEvent(0, new InCell(0, run.createAttempt(0, A, "saved")))

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A loss excuses nothing about a step that was not yet due. The takeover timeout is 2 s. */
+/** A loss before a step was due leaves doubt, since the step may have been claimed ahead. The takeover timeout is 2 s. */
 class StepTriggerTest {
     private static final long DUE_MS = 6000;
 
@@ -64,7 +64,7 @@ class StepTriggerTest {
     void shouldNotExcuseARepeatByAResetDuringTheWait(WaitKind kind) {
         runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13)
                 .addEvent(DUE_MS - 1200, new ConnectionsReset(A, 1, 0))
-                .assertRepeat(UNJUSTIFIED_REPEAT);
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
     @ParameterizedTest
@@ -72,7 +72,7 @@ class StepTriggerTest {
     void shouldNotExcuseARepeatByAHoldThatEndedBeforeTheStepWasDue(WaitKind kind) {
         runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13)
                 .partitionHost(A, Partition.Target.SERVICES, 100, DUE_MS - 2000)
-                .assertRepeat(UNJUSTIFIED_REPEAT);
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
         runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13)
                 .partitionHost(A, Partition.Target.SERVICES, 100, DUE_MS - 440)
                 .assertRepeat(Reason.UNDETERMINED_REPEAT);
@@ -80,10 +80,10 @@ class StepTriggerTest {
 
     @ParameterizedTest
     @EnumSource
-    void shouldFailAnOwnerThatWasDisplacedInTheWaitAndStillRunsTheStep(WaitKind kind) {
+    void shouldNeitherPassNorFailAnOwnerThatCanHaveClaimedTheStepAhead(WaitKind kind) {
         runTwice(scriptWait(kind), DUE_MS + 1000, B, DUE_MS + 10)
                 .injectFault(Fault.Kind.PAUSE, A, 1000, DUE_MS + 990)
-                .assertRepeat(UNJUSTIFIED_REPEAT);
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
     @ParameterizedTest
@@ -122,7 +122,7 @@ class StepTriggerTest {
     @EnumSource
     void shouldNotCountTheWaitTowardTheStepTimeout(WaitKind kind) {
         runTwice(scriptWait(kind, Guarantee.EFFECTIVELY_ONCE, Duration.ofSeconds(3)), DUE_MS + 10, B, DUE_MS + 13)
-                .assertRepeat(UNJUSTIFIED_REPEAT);
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
     @ParameterizedTest
@@ -135,7 +135,25 @@ class StepTriggerTest {
 
         assertThat(script.listFindings(Requirement.NO_LOST_EFFECT))
                 .extracting(Finding::reason)
-                .isEqualTo(isExcused ? List.of() : List.of(Reason.LOST_EFFECT));
+                .isEqualTo(isExcused ? List.of() : List.of(Reason.UNDETERMINED_LOSS));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldFailARepeatAfterAWaitWithoutAnyLoss(WaitKind kind) {
+        runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13).assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldNotFailAnOwnerWhoseGrantToALongPollPrecededTheFailedExecution() {
+        StepScript script = RepeatScripts.scriptScenario()
+                .profileRequests(List.of(), List.of("poll"))
+                .profileRequests(List.of(), List.of("poll"))
+                .delayService(A, "poll", 0, 2600, 2600);
+        script.addEvent(2500, new GateEntered(script.step, B, "failed"))
+                .addEvent(2505, new BodyFailed(script.step, B, "failed"));
+
+        runTwice(script, 2605, B, 6000).assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
     @ParameterizedTest

@@ -3,20 +3,22 @@ package dev.effectcert.experiment.interpreter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
-import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.Protocol;
 import java.util.List;
 import java.util.OptionalInt;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerMessageHoldTest {
-    @Test
-    void shouldRecordTheHoldOfAMessageBetweenPeersForBoth() {
+    @ParameterizedTest
+    @CsvSource({"REQUEST, grant, true", "REPLY, grant, false", "REPLY, poll, true"})
+    void shouldRecordAHoldForTheAcceptingPeerOnlyIfItDependsOnTheMessage(
+            Message.Kind kind, String shape, boolean holdsPeer) {
         FakeCell cell = new FakeCell();
         MessageHolds holds = new MessageHolds(cell, cell.idleTraffic);
-        Message grant = new Message(
+        Message message = new Message(
                 1,
                 2,
                 Message.PEER_TARGET,
@@ -25,20 +27,19 @@ class PeerMessageHoldTest {
                 1,
                 1,
                 Protocol.RESP,
-                Message.Kind.REQUEST,
-                "grant",
+                kind,
+                shape,
                 Message.Outcome.UNKNOWN,
                 0,
                 false,
                 "");
 
-        var _ = holds.holdMessage(grant);
-        cell.recorder.timeNs = 7;
-        holds.releaseMessages(List.of(grant)).join();
+        var _ = holds.holdMessage(message);
+        holds.releaseMessages(List.of(message)).join();
 
-        assertThat(cell.recorder.events)
-                .endsWith(
-                        new MessageHeld(new Sender(2, 1), "grant", true, false, 0, false, 7),
-                        new MessageHeld(new Sender(0, 1), "grant", false, false, 0, false, 7));
+        assertThat(cell.recorder.events.stream()
+                        .filter(MessageHeld.class::isInstance)
+                        .map(event -> ((MessageHeld) event).sender().host()))
+                .isEqualTo(holdsPeer ? List.of(2, 0) : List.of(2));
     }
 }

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -46,14 +47,13 @@ public final class ClaimBounds {
         return findEarliestNs(workflow, sender, 2);
     }
 
-    /** Returns the latest bound of the records up to {@code timeNs}, or {@code timeNs} if there is none. */
-    public long findLastBoundNs(PlannedWorkflow workflow, Sender sender, long timeNs) {
+    /** Lists each recorded message that arrived by {@code timeNs}, as the range from its bound to its arrival. */
+    public List<TimeRange> listNamings(PlannedWorkflow workflow, Sender sender, long timeNs) {
         LongArrayList bounds = boundsByWorkflow[workflow.index()];
         return streamIndexes(bounds, sender)
-                .filter(index -> bounds.getLong(index + 2) <= timeNs)
-                .mapToLong(index -> bounds.getLong(index + 1))
-                .max()
-                .orElse(timeNs);
+                .mapToObj(index -> new TimeRange(bounds.getLong(index + 1), bounds.getLong(index + 2)))
+                .filter(naming -> naming.maxNs() <= timeNs)
+                .toList();
     }
 
     /** Streams the times at which the recorded messages reached the proxy. */

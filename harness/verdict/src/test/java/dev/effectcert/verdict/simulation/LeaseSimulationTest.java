@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
 /**
  * Compares the judge with the truth of simulated histories. The system properties {@code simulation.count} and {@code
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Test;
  */
 class LeaseSimulationTest {
     private static final int DEFAULT_COUNT = 10_000;
-    private static final int MAX_NOISE_DELETIONS = 400;
     private static final double REFERENCE_COUNT = 50_000;
     private static final double MARGIN_IN_STANDARD_ERRORS = 3;
     private static final int MAX_PRINTED_HISTORIES = 3;
@@ -96,6 +96,20 @@ class LeaseSimulationTest {
         assertShareAtMost(outcomes, outcome -> outcome == Outcome.PASS, 0.21);
     }
 
+    /** Fixed seeds have no sampling error, so their counts show a change of a few histories. */
+    @Test
+    @DisabledIfSystemProperty(named = "simulation.count", matches = ".*")
+    @DisabledIfSystemProperty(named = "simulation.firstSeed", matches = ".*")
+    void shouldDoNoWorseOnTheDefaultSeeds() {
+        List<Outcome> outcomes = listOutcomesBesideAFault();
+
+        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(456);
+        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(203);
+        assertThat(histories.stream()
+                        .filter(history -> history.isCorrectEngine() && history.getOutcome() != Outcome.PASS))
+                .hasSizeLessThanOrEqualTo(256);
+    }
+
     /** Such a violation leaves the records of a permitted repeat. */
     @Test
     void knownIssueSomeViolationsBesideAFaultPass() {
@@ -157,7 +171,7 @@ class LeaseSimulationTest {
                 .filter(history -> history.design().isEffectivelyOnce()
                         && history.hasRepeat()
                         && history.getOutcome() != Outcome.BLOCKED)
-                .limit(MAX_NOISE_DELETIONS)
+                .limit(histories.size() / 25)
                 .toList();
 
         assertThat(decided).isNotEmpty().allSatisfy(history -> {

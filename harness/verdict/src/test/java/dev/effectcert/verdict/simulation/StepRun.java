@@ -39,7 +39,7 @@ final class StepRun {
                 () -> new CommitResult(worker.table.isCurrent(grant), worker.table.commitStep(grant)));
     }
 
-    /** An owner that got its grant before the step was due asks the store until it is, and is then fenced. */
+    /** An owner that got its grant before the step was due asks the store until it is. */
     void awaitStep() {
         if (isCancelled) {
             return;
@@ -54,6 +54,9 @@ final class StepRun {
                         runStep();
                     } else if (design.hasMutation(UNFENCED_WAIT)) {
                         finishRun(Optional.of(createUnclaimedGrant(grant.step)));
+                    } else if (!design.fencesCommits()) {
+                        // It claimed the step ahead, and finishes it as any displaced owner may.
+                        runStep();
                     } else {
                         finishRun(Optional.empty());
                     }

@@ -120,7 +120,12 @@ final class Truth {
                 host -> grants.isEmpty() || grants.stream().anyMatch(grant -> grant.owner.sender.host() == host),
                 startNs,
                 endNs + Host.MAX_EXIT_DETECTION_MS * RandomSource.MILLISECOND_NS);
-        return exposure == Exposure.NONE && grants.stream().anyMatch(grant -> followsWatch(grant, startNs))
+        // An engine that claims a step ahead can have lost it at any time in its wait.
+        long submissionNs = submissionTimesNs.get(step);
+        boolean mayTimeOut =
+                design.expiry() == EngineDesign.Expiry.STEP_TIMEOUT && endNs - submissionNs >= design.getMinTimeoutNs();
+        return exposure == Exposure.NONE
+                        && (mayTimeOut || grants.stream().anyMatch(grant -> followsWatch(grant, submissionNs)))
                 ? Exposure.NOISE
                 : exposure;
     }

@@ -60,12 +60,14 @@ final class VisibleViolations {
                 .mapToLong(Entry::timeNs)
                 .filter(timeNs -> streamAttempts(step).allMatch(attempt -> attempt.timeNs() > timeNs))
                 .reduce(context.truth().getEarliestStartNs(step), Math::max);
-        completionNs = context.log()
-                .streamEntries(WorkflowCompleted.class)
-                .filter(entry -> entry.event().workflow() == workflow.index())
-                .mapToLong(Entry::timeNs)
-                .findFirst()
-                .orElse(TimeRange.INFINITY_NS);
+        completionNs = workflow.isSchedule()
+                ? TimeRange.INFINITY_NS
+                : context.log()
+                        .streamEntries(WorkflowCompleted.class)
+                        .filter(entry -> entry.event().workflow() == workflow.index())
+                        .mapToLong(Entry::timeNs)
+                        .findFirst()
+                        .orElseThrow();
     }
 
     Optional<Rule> findRule() {
@@ -145,9 +147,14 @@ final class VisibleViolations {
                 .mapToLong(Entry::timeNs)
                 .reduce(execution.timeNs(), Math::min);
         // An owner whose message was held may have requests left, for which the rules allow half a lease.
-        boolean wasIntercepted = context.log()
-                .streamEntries(MessageHeld.class)
-                .anyMatch(hold -> hold.event().sender().equals(execution.event().sender()));
+        Sender sender = execution.event().sender();
+        boolean wasIntercepted = streamAttempts(step)
+                        .noneMatch(other -> other.event().sender().equals(sender) && other.timeNs() < beginNs)
+                && context.log()
+                        .streamEntries(MessageHeld.class)
+                        .filter(hold -> hold.event().sender().equals(sender))
+                        .mapToLong(hold -> hold.timeNs() - hold.event().durationNs())
+                        .anyMatch(startNs -> claimableNs - MARGIN_NS < startNs && startNs < completionNs);
         long leaseNs = design.hasTakeover()
                 ? design.takeoverTimeoutNs()
                 : context.plan().getManifest().timings().recoveryDeadline().toNanos();
@@ -209,12 +216,12 @@ final class VisibleViolations {
         return exits.stream()
                 .map(Incident::sender)
                 .distinct()
-                .mapToLong(sender -> exits.stream().anyMatch(exit -> exit.isStopOf(sender))
-                                && streamGateEntries()
-                                                .filter(entry ->
-                                                        entry.event().sender().equals(sender))
-                                                .count()
-                                        > 1
+                .mapToLong(sender -> exits.stream()
+                                .filter(exit -> exit.isStopOf(sender))
+                                .anyMatch(stop -> streamGateEntries()
+                                        .filter(entry -> entry.event().sender().equals(sender))
+                                        .skip(1)
+                                        .anyMatch(entry -> entry.timeNs() > stop.startNs()))
                         ? 2
                         : 1)
                 .sum();

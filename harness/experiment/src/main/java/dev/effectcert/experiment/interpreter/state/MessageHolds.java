@@ -46,14 +46,16 @@ public final class MessageHolds {
                 .thenAccept(releases -> releases.forEach(this::recordHold));
     }
 
-    /** A message between two hosts holds both: either can be the executor that waits for it. */
+    /** A request between two hosts holds both: either can be the executor that waits for it. */
     private void recordHold(ReleasedMessage release) {
         Message message = release.message();
         boolean isRequest = message.kind() == Message.Kind.REQUEST;
         Sender sender = Objects.requireNonNull(senders.remove(message.id()));
         recordHoldOfHost(release, sender, isRequest);
         Sender peer = peers.remove(message.id());
-        if (peer != null && !peer.equals(sender)) {
+        // A host does not wait for its own reply, unless that is its sign of life or blocks what follows.
+        boolean holdsPeer = isRequest || isIdleTraffic(message) || release.blockedMessageCount() > 0;
+        if (peer != null && holdsPeer && !peer.equals(sender)) {
             recordHoldOfHost(release, peer, !isRequest);
         }
     }

@@ -24,7 +24,8 @@ import java.util.stream.LongStream;
  * @param hasOutbox whether deliveries are relayed, or a restarted host sent what its earlier incarnation had produced
  * @param relaysDeliveries whether one host was the first to send what another host's body had produced
  * @param namesWorkflows whether the links of every executor of a control or a race first carried the workflow's id
- * @param outboxDelayNs the longest time from a restart in a cell to the resend of an earlier incarnation's delivery
+ * @param outboxDelayNs the longest time from a restart in a cell to the resend of an earlier incarnation's delivery,
+ *     up to {@code redeliveryHorizon}
  */
 public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean namesWorkflows, long outboxDelayNs) {
     public static EngineTraits fromHistory(RunHistory history) {
@@ -53,7 +54,9 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
                                 .anyMatch(execution -> isRelayed(execution) || isSentAfterRestart(execution)),
                 steps.stream().flatMap(step -> step.getExecutions().stream()).anyMatch(EngineTraits::isRelayed),
                 namings.equals(Set.of(true)),
-                outboxDelayNs.orElse(0));
+                Math.min(
+                        outboxDelayNs.orElse(0),
+                        history.run().manifest().timings().redeliveryHorizon().toNanos()));
     }
 
     /** Only cells crash a host that is certain to await an ack, so the main deployment relies on them. */

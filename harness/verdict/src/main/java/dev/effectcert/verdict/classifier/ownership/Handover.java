@@ -77,8 +77,10 @@ record Handover(
         long limitNs = wasIntercepted ? timeouts.getSettlementNs() / 2 : timeouts.stallNs();
         return owner.attemptTimesNs().isEmpty()
                 || mayBeReconnecting
-                || owner.measureIdleNs(releaseNs)
-                        <= (owner.isInferred() ? outboxDelayNs + timeouts.recoveryNs() : limitNs);
+                || (owner.isInferred()
+                        ? owner.measureIdleNs(Math.min(releaseNs, owner.exitNs()))
+                                <= outboxDelayNs + timeouts.recoveryNs()
+                        : owner.measureIdleNs(releaseNs) <= limitNs);
     }
 
     /** Creates a loss at {@code timeNs}, or at the claim if that is later. */

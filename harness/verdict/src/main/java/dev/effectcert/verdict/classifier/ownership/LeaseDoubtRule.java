@@ -20,7 +20,7 @@ final class LeaseDoubtRule implements LossRule {
         // A long poll that waits for work looks like one whose grant is answered late. The successor would soon follow.
         TimeRange unseen = new TimeRange(handover.claimNs(), owner.startNs());
         Stream<Disturbance> lateGrants = owner.longPolls().stream()
-                .filter(_ -> handover.deadlineNs() <= owner.startNs() + takeoverNs)
+                .filter(_ -> owner.followsUnsentExecution() || handover.deadlineNs() <= owner.startNs() + takeoverNs)
                 .map(poll -> poll.withPeriod(poll.period().intersectRange(unseen)))
                 .filter(poll -> poll.period().getLengthNs() >= takeoverNs / 2);
         List<Disturbance> delays =

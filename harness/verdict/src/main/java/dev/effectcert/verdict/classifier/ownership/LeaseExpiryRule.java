@@ -39,7 +39,7 @@ final class LeaseExpiryRule implements LossRule {
         return hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION;
     }
 
-    /** The completion of the previous step claims no step that is not yet due. */
+    /** The completion of the previous step proves no claim of a step that is not yet due. */
     private static boolean isCutOffInWait(Handover handover, Disturbance hold) {
         return cutsOffHost(hold) && hold.getStartNs() < handover.owner().dueNs();
     }

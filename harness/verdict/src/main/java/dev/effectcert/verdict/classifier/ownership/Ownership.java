@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * @param gateOpeningNs the execution was still in the step's body at this time
  * @param earliestClaimNs the executor cannot have had the step before this
  * @param dueNs when the step's signal, timer or tick was due, or minus infinity
- * @param lastNamedNs when the executor's links last began to carry the workflow's id before {@code startNs}; {@code startNs}
- *     if they show no ids
+ * @param namings the times at which the executor's links began to carry the workflow's id, up to {@code startNs}; empty if
+ *     they show no ids
  * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
  *     id; otherwise infinity
  * @param dependencyNs when the executor itself first sent a step on which this one depends, or minus infinity
@@ -27,7 +27,9 @@ import java.util.stream.Stream;
  * @param dependentNs when a dependent step began
  * @param attemptTimesNs ascending; empty for an abandoned step
  * @param sentBesideSlowAcks whether the executor's host was waiting for a slow ack in the second of the last attempt
- * @param heldMessages all that an experiment held of the executor, even those that {@code disturbances} leaves out
+ * @param followsUnsentExecution whether another execution entered the gate earlier, and sent nothing
+ * @param heldMessages all that an experiment held of the executor, even those that {@code disturbances} leaves out;
+ *     empty if the executor had run the step before, since they can be that execution's
  * @param disturbances all that touched the executor, its agent, the services or the execution's attempts
  * @param longPolls those of the executor from {@code earliestClaimNs} to {@code startNs}, and the periods in which a
  *     grant can have been on its way to the executor without a request
@@ -40,7 +42,7 @@ record Ownership(
         long gateOpeningNs,
         long earliestClaimNs,
         long dueNs,
-        long lastNamedNs,
+        List<TimeRange> namings,
         long workflowLeaseNs,
         long dependencyNs,
 
@@ -49,6 +51,7 @@ record Ownership(
         long dependentNs,
         List<Long> attemptTimesNs,
         boolean sentBesideSlowAcks,
+        boolean followsUnsentExecution,
         List<Disturbance> heldMessages,
         List<Disturbance> disturbances,
         List<Disturbance> longPolls) {

@@ -41,6 +41,7 @@ final class OwnershipBuilder {
     private final Certainty certainty;
     private final DisturbanceSelector selector;
     private final StepWait wait;
+    private final List<Recorded<GateEntered>> unsentEntries;
     private final List<Recorded<GateEntered>> failedEntries;
 
     OwnershipBuilder(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
@@ -52,6 +53,7 @@ final class OwnershipBuilder {
         workflow = history.plan().getWorkflowOfStep(step.getStep());
         selector = new DisturbanceSelector(history, step, timeouts, certainty);
         wait = new StepWait(history, step, timeouts, certainty);
+        unsentEntries = listUnsentEntries(step);
         failedEntries = listFailedEntries(step);
     }
 
@@ -72,12 +74,12 @@ final class OwnershipBuilder {
                 .collect(Collectors.groupingBy(
                         result -> result.event().sender(), Collectors.toCollection(ArrayDeque::new)));
 
-        Queue<Recorded<GateEntered>> unsentEntries = new ArrayDeque<>(listUnsentEntries(step));
+        Queue<Recorded<GateEntered>> pendingEntries = new ArrayDeque<>(unsentEntries);
         List<List<Ownership>> ownerships = new ArrayList<>();
         for (Execution execution : executions.subList(0, Math.min(maxCount, executions.size()))) {
             // A body that sent nothing has used up its win too.
-            while (!unsentEntries.isEmpty() && clocks.isBefore(unsentEntries.peek(), execution.start())) {
-                Recorded<GateEntered> entry = unsentEntries.remove();
+            while (!pendingEntries.isEmpty() && clocks.isBefore(pendingEntries.peek(), execution.start())) {
+                Recorded<GateEntered> entry = pendingEntries.remove();
                 var _ = takeWin(wins, entry.event().sender(), entry);
             }
             Optional<Recorded<ClaimReported>> win = takeWin(wins, execution.executor(), execution.start());
@@ -237,7 +239,7 @@ final class OwnershipBuilder {
                 findGateOpeningNs(attempts, agent),
                 earliestClaimNs,
                 dueNs,
-                namesWorkflows ? history.claimBounds().findLastBoundNs(workflow, executor, startNs) : startNs,
+                namesWorkflows ? history.claimBounds().listNamings(workflow, executor, startNs) : List.of(),
                 workflowLeaseNs,
                 dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,
                 lifetime.maxNs(),
@@ -248,9 +250,16 @@ final class OwnershipBuilder {
                 !attemptTimesNs.isEmpty()
                         && history.streams().listSlowAckPeriods(executor.host()).stream()
                                 .anyMatch(period -> period.containsTime(attemptTimesNs.getLast())),
-                heldMessages,
+                unsentEntries.stream().limit(1).anyMatch(entry -> clocks.isBefore(entry, start)),
+                hasRunBefore(executor, start) ? List.of() : heldMessages,
                 disturbances,
                 longPolls);
+    }
+
+    private boolean hasRunBefore(Sender executor, Recorded<?> start) {
+        return step.getExecutions().stream()
+                .limit(LossMatcher.MAX_EXECUTIONS)
+                .anyMatch(other -> other.executor().equals(executor) && clocks.isBefore(other.start(), start));
     }
 
     private long findGateOpeningNs(List<Recorded<Attempt>> attempts, int agent) {
@@ -299,10 +308,14 @@ final class OwnershipBuilder {
     /** A retry follows the execution that failed, unless its executor may be an earlier owner that was delayed. */
     private long findRetryBoundNs(Recorded<?> start, long claimNs, int agent, List<Disturbance> causes) {
         // Only a gate entry shows who ran the body, and when.
-        if (!(start.event() instanceof GateEntered)) {
+        if (!(start.event() instanceof GateEntered entered)) {
             return -TimeRange.INFINITY_NS;
         }
-        List<TimeRange> delays = listStoreDelays(causes);
+        // The reply to a long poll can be a late grant.
+        List<TimeRange> delays = new ArrayList<>(listStoreDelays(causes));
+        history.links()
+                .listLongPolls(entered.sender(), claimNs, start.timeNs())
+                .forEach(poll -> delays.add(new TimeRange(poll.getStartNs(), poll.getEndNs() + timeouts.stallNs())));
         return failedEntries.stream()
                 .filter(entry -> clocks.isBefore(entry, start))
                 .mapToLong(entry -> selectStartNs(entry, agent))

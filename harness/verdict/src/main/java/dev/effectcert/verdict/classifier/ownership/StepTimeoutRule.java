@@ -33,7 +33,7 @@ final class StepTimeoutRule implements LossRule {
 
     /**
      * Time in the store's queue is no part of an execution. An undisturbed owner that began late proves an early claim
-     * only if no later message can have been its claim.
+     * only by a message that can have been that claim.
      */
     private static long findClaimNs(Handover handover) {
         Ownership owner = handover.owner();
@@ -42,6 +42,13 @@ final class StepTimeoutRule implements LossRule {
         }
         long promptClaimNs =
                 owner.findPromptClaimNs(handover.claimNs(), handover.timeouts().stallNs());
-        return Math.max(handover.claimNs(), Math.min(promptClaimNs, owner.lastNamedNs()));
+        // Without a new record, the messages that followed an earlier one may never have paused.
+        long namedNs = owner.namings().stream()
+                .filter(naming -> naming.maxNs()
+                        >= handover.claimNs() - handover.timeouts().stallNs())
+                .mapToLong(TimeRange::minNs)
+                .min()
+                .orElse(owner.namings().isEmpty() ? owner.startNs() : handover.claimNs());
+        return Math.max(handover.claimNs(), Math.min(promptClaimNs, namedNs));
     }
 }

@@ -13,7 +13,10 @@ import dev.effectcert.verdict.history.TimeRange;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** The signal, timer or tick that one step waits for. No executor can have claimed the step before it was due. */
+/**
+ * The signal, timer or tick that one step waits for. An engine may claim the step ahead of it, but no record shows such
+ * a claim. So a loss before the step was due proves nothing, and leaves doubt.
+ */
 final class StepWait {
     private static final int WAITING_STEP_INDEX = 1;
 
@@ -30,22 +33,22 @@ final class StepWait {
         this.step = step;
         this.certainty = certainty;
         workflow = history.plan().getWorkflowOfStep(step.getStep());
-        marginNs = timeouts.getRecordDelayNs(certainty);
+        marginNs = timeouts.getRecordDelayNs();
     }
 
     /**
-     * Returns when the step was due on the clock of {@code agent}, or minus infinity if it has no wait on record.
+     * Returns when the step was due on the clock of {@code agent}, or minus infinity if that bounds no claim.
      *
      * @param openingNs when the step's dependency was sent, on the same clock
      */
     long findDueNs(long openingNs, int agent) {
-        if (workflow.waitKind() == null) {
+        if (workflow.waitKind() == null || certainty == Certainty.POSSIBLE) {
             return -TimeRange.INFINITY_NS;
         }
         long firstStartNs = step.getExecutions().stream()
                 .limit(LossMatcher.MAX_EXECUTIONS)
                 // A displaced owner that skips the wait does not show that the engine's timers are early.
-                .filter(execution -> certainty == Certainty.POSSIBLE || !wasHeld(execution))
+                .filter(execution -> !wasHeld(execution))
                 .mapToLong(execution ->
                         history.clocks().convertTime(execution.start(), agent).maxNs())
                 .reduce(TimeRange.INFINITY_NS, Math::min);
