@@ -7,12 +7,15 @@
 **Cause.** A step's earliest claim followed only its dependency or the submission, so any fault in the wait counted as a loss of the step after it. With `stepTimeout`, the
 wait itself counted. The simulator had no waits.
 
-**Fix.** `StepWait` bounds the claim by the first signal, the dependency plus the timer, or the tick's due time. Cells record the last two as `TimerDeclared` and `ScheduleDeclared`.
+**Fix.** For a proof, `StepWait` bounds the claim by the first signal, the dependency plus the timer, or the tick's due time. Cells record the last two as `TimerDeclared` and `ScheduleDeclared`.
 The same bound applies to an abandonment. An engine that ran the step before that time is not bound by it. Three related rules changed:
 
 - Completing a step claims no step that is not yet due. A host that was cut off in the wait gets the step only when the fault ends.
 - A retry follows the gate entry of the execution that failed, unless its own host was delayed then.
 - A finished branch that waits for its sibling settles like a step before a timer. An engine that records branches only at the join now fails, as one that checkpoints every few steps does.
+
+**Withdrawn.** At first the bound also made such a repeat fail. A second reading showed a correct engine that claims its timer step ahead, as a look-ahead scheduler does, and it failed. Its records are those of the
+displaced owner above, so a loss in the wait now leaves doubt. That engine is blocked, although 0.3.0 passed it.
 
 **Rejected.** Putting failed bodies into the order of executions: an engine that hedges bodies and sends one effect would fail.
 
@@ -20,12 +23,12 @@ The same bound applies to an abandonment. An engine that ran the step before tha
 
 | Run | Before | After |
 |---|---|---|
-| Second waiter | `pass` | `fail`, 6 steps |
-| Displaced owner | `pass` | `fail`, 5 steps |
+| Second waiter | `pass` | `blocked` |
+| Displaced owner | `pass` | `blocked` |
 | The same engine without a defect | | `pass`, 29 repeats |
 | `reference:effectively-once`, all experiments on capabilities and branches | | `pass`, 146 repeats |
 
-The other duplicates have a fault that began at the signal or after it, and are explained or undetermined. BullMQ 6.9.14 failed the same experiments once, by a duplicate that no rule excuses:
+BullMQ 6.9.14 failed the same experiments once, by a duplicate that no rule excuses:
 after a reset, its client sent the creation of a schedule again, and an undisturbed host ran one tick twice.
 
 **Cost.** Two event types. Timers and ticks in older bundles keep the old bound.

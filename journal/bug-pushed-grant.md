@@ -4,7 +4,7 @@
 
 **Cause.** The rules assumed that an executor asks for its step. A held message counted only for the connection's client, and a paused host could regain a step only by a long poll.
 
-**Fix.** The hold of a message between peers is recorded for both. A message that names the workflow and reaches a paused host counts like a long poll's reply. With `peer-links`, two cases leave doubt: a pause
+**Fix.** The hold of a request between peers is recorded for both. So is that of a reply, but only if it is idle traffic or blocks others: charging every reply passed a coordinator that revokes a live lease. A message that names the workflow and reaches a paused host counts like a long poll's reply. With `peer-links`, two cases leave doubt: a pause
 without such a message, and a peer's pause or partition that ends as the execution appears. Both still need a whole lease between the claim and the successor.
 
 **Rejected.** Inferring the receiver from a naming at the release: a late request that makes a leader grant a step twice looks the same.

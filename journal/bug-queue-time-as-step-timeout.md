@@ -4,8 +4,11 @@
 
 **Cause.** The judge assumed the earliest claim also for a proof. A step that had been queued for `stepTimeout` and was then claimed twice looked like one that had timed out in a prefetch buffer.
 
-**Fix.** For a proof, an undisturbed owner's timeout runs from *S* before its first record, or from when its host last began to name the workflow, if that is earlier. The proxy now records a
-naming again after a silence of *S*, up to 8 times. A prefetcher is silent from its claim to its start, and still passes. A fresh naming may be a status request, so the other case is undetermined and does not fail.
+**Partial fix.** For a proof, an undisturbed owner's timeout runs from *S* before its first record, or from its host's first message that named the workflow once the step was claimable, if that is earlier. The proxy now records a
+naming again after a silence of *S*, up to 8 times. Without such a message the repeat is undetermined.
+
+**Still open.** The submission or a status request is taken for that message. Using the last message instead was landed and withdrawn: it blocked a correct prefetcher whose worker reads the status, which
+leaves the same records. `ClaimBoundTest.knownIssueAnEarlyMessageIsTakenForTheClaimOfAQueuedStep` expects the failure.
 
 **Rejected.** Recording only replies that name a workflow unasked: a host that claims by id at the submission has none.
 

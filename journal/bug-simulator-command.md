@@ -15,7 +15,10 @@ it holds on any range. The default count is 10,000, and the command runs the who
 | Violations beside a fault that do not fail | 52% | 59% |
 | Violations beside a fault that pass | 16% | 25% |
 
-The last three are looser at the default count, where the sampling error is large. The old limits for violations did not hold on other seeds.
+The last three are looser at the default count, where the sampling error is large. The old limits for violations did not hold on other seeds. A further test pins the default seeds' exact counts, so the margin hides no regression.
 
 **What the new histories found.** In 62,000 seeds: two wrong failures ([a failed body's win](bug-win-of-failed-body.md), [a late completion write](bug-late-completion-write.md)), one [wrong excuse](bug-violations-beside-a-fault.md), and three errors of the oracle.
 It had denied that a stop and the exit after it can end two executions, that an owner whose message was held may appear *T*/2 late, and that an abandoned step starts its successor's timer.
+
+The manual's 100,000 seeds then found five more errors of the judge. Four reruns after completion had passed: three by the long limit for an owner whose message was held, which now applies only to a host's first execution of the step,
+and one by an outbox whose delay was measured from a step timeout instead of the restart. A late grant to a long poll had failed, because its successor's body failed and left no effect.

@@ -4,7 +4,7 @@
 
 **Cause.** An ungated delivery was credited to the crashed process only within `recoveryDeadline` of the restart.
 
-**Fix.** The limit starts after the longest delay of a resend that the run's cells show. There the same execution id is on record before and after the crash, so it is the outbox. The stored run now passes.
+**Fix.** The limit starts after the longest delay of a resend that the run's cells show, up to `redeliveryHorizon`. There the same execution id is on record before and after the crash, so it is the outbox. The stored run now passes.
 
 **Rejected.** The declared horizon as the limit: any outbox would then excuse a late rerun.
 

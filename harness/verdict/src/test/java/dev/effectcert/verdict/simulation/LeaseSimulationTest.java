@@ -61,7 +61,13 @@ class LeaseSimulationTest {
                         .filter(history -> history.hasViolation() && history.getOutcome() == Outcome.FAIL)
                         .map(history -> history.design().mutation())
                         .distinct())
-                .containsExactlyInAnyOrderElementsOf(EnumSet.complementOf(EnumSet.of(Mutation.NONE)));
+                .containsAll(EnumSet.complementOf(EnumSet.of(Mutation.NONE, Mutation.UNFENCED_WAIT)))
+                .doesNotContain(Mutation.NONE);
+        // This one leaves the records of a correct engine that claims steps ahead.
+        assertThat(histories.stream()
+                        .filter(history -> history.hasViolation() && history.getOutcome() == Outcome.BLOCKED)
+                        .map(history -> history.design().mutation()))
+                .contains(Mutation.UNFENCED_WAIT);
     }
 
     /** A judge that blocked every repeat would give no wrong verdict. */
