@@ -167,7 +167,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         new ReceiptQuorum(
                         lab.config().listReceiptHolders(),
                         LabConfig.listAddresses(lab.config().coordinators()))
-                .checkNodes(lab.rollbacks().confirmRun(spec.runId(), this::mayRespond));
+                .checkNodes(lab.rollbacks().confirmRun(spec.runId(), this::mayRespond), spec.queuedAt());
     }
 
     /** A node that is down must not delay every run, but the run's own agents may have returned since their last poll. */
