@@ -7,7 +7,7 @@
 | Path | Fix |
 |---|---|
 | A profile that cannot fit | 422 at submission, before any plan is drawn. The estimate is 24 bytes a step, 100 a workflow, and 512 a race or fault. A plan retained 129 MiB for 2,000,000 workflows, and 186 MiB more for 1,200,000 races and faults |
-| Loading the plan | After three crashes in a row the run is cancelled with that cause. After the first it is loaded alone, so that another run's crashes do not count |
+| Loading the plan | Only for a plan of 32 MiB or more. After three crashes in a row a run that has not started is cancelled with that cause, and one that has tries again every 10 minutes. After the first it is loaded alone, so that another run's crashes do not count |
 | The provisional judge | Off from a run's fourth execution on, and freed before the final judgment |
 | The judge | Counted from the first attempt |
 | The report | Takes turns with the judge. After three crashes it is signed without histories and plots |
@@ -19,9 +19,12 @@ A coordinator with a larger heap starts each count again.
 The first script now gets 422. With 5,000,000 steps, just within the estimate, the coordinator ran out of heap three times before the seal. It then stayed up for the
 remaining 2 minutes without the provisional judge, and another team's run passed. The large run was not followed to its end.
 
+The first version counted every plan and every orderly stop, so an independent test got a certification cancelled by three quick restarts, and a published run could wait for ever.
+An interrupt now resets the count of the plan, the judge and the report, unless a successor has already taken the epoch.
+
 **Not chosen.** Counting every takeover against every running run would let a failing machine, or another team's run, end a correct run. A child process for the judge would contain a crash at once, but always be cold.
 
 **Tests.** `HeapEstimateTest`, `RunWorkerTest`, `SharedJudgeTest`, and `CoordinatorTakeoverTest.shouldSignPlainReportOnceRenderingHasEndedThreeCoordinators`.
 
-**Cost.** Seven more registry writes a run, two of them before the publication. A judgment that timed out keeps its thread until the coordinator restarts. The heap is not reserved, so runs
+**Cost.** Five more registry writes a run, two of them before the publication. A judgment that timed out keeps its thread until the coordinator restarts. The heap is not reserved, so runs
 that fit one by one can still exhaust it together. The counters' document has format 2, and 1 still opens.

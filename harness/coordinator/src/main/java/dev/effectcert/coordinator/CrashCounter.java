@@ -1,5 +1,7 @@
 package dev.effectcert.coordinator;
 
+import dev.effectcert.registry.RegistryRefusedException;
+import dev.effectcert.registry.RegistryUnavailableException;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -35,6 +37,11 @@ public record CrashCounter(CoordinatorContext context, Task task, String runId, 
         return loadAttempts().count() > 0;
     }
 
+    public boolean isAtLimit() {
+        Attempts stored = loadAttempts();
+        return stored.count() >= LIMIT && maxHeapBytes <= stored.maxHeapBytes();
+    }
+
     /** Counts an attempt, or returns false at the limit. A larger heap than any before starts the count again. */
     public boolean beginAttempt() {
         Attempts stored = loadAttempts();
@@ -46,8 +53,22 @@ public record CrashCounter(CoordinatorContext context, Task task, String runId, 
         return true;
     }
 
-    public void finishAttempt() {
+    private void finishAttempt() {
         storeAttempts(new Attempts(0, 0));
+    }
+
+    /** Records that an attempt has ended without a crash, even on an interrupted thread. Does nothing if the epoch has ended. */
+    public void resetCount() {
+        boolean isInterrupted = Thread.interrupted();
+        try {
+            finishAttempt();
+        } catch (RegistryRefusedException | RegistryUnavailableException _) {
+            // The next attempt that finishes resets the count.
+        } finally {
+            if (isInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
     }
 
     /** Returns empty at the limit. An exception of {@code attempt} leaves it unfinished. */

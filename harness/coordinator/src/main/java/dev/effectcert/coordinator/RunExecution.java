@@ -194,6 +194,11 @@ public final class RunExecution implements AutoCloseable {
     private <T> Optional<T> runLimited(Task task, Supplier<T> work) throws InterruptedException {
         try {
             return SharedJudge.INSTANCE.runJudgment(() -> createCounter(task).runAttempt(work), JUDGMENT_TIMEOUT);
+        } catch (InterruptedException e) {
+            if (files.isResumable()) {
+                createCounter(task).resetCount();
+            }
+            throw e;
         } catch (TimeoutException _) {
             LOG.warn("Task {} of run {} did not end within {}", task, run.runId(), JUDGMENT_TIMEOUT);
             return Optional.empty();

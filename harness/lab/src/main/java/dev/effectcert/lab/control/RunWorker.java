@@ -40,6 +40,7 @@ final class RunWorker {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
 
+    private static final Duration CRASH_RETRY_DELAY = Duration.ofMinutes(10);
     // More than the attempts after which a judgment that throws is abandoned, which still gives a verdict.
     private static final int MAX_FAILURE_COUNT = CrashCounter.LIMIT + 2;
 
@@ -147,32 +148,31 @@ final class RunWorker {
 
     private PreparedRun prepareWithinCrashLimit(ScratchDirectory scratch)
             throws IOException, InterruptedException, RunPlans.RejectedRunException {
+        if (!HeapEstimate.hasLargePlan(lab.store().getProfile(spec.profileDigest()))) {
+            return prepareRun(scratch);
+        }
         CrashCounter counter = new CrashCounter(lab.coordinator(), CrashCounter.Task.PLANNING, spec.runId());
+        boolean hasCrashed = counter.hasUnfinishedAttempt();
+        if (counter.isAtLimit()) {
+            String cause = CrashCounter.LIMIT
+                    + " coordinators in a row ended while loading the plan of this run; their heap may be too small";
+            if (lab.coordinator().registry().getRun(spec.runId()).isEmpty()) {
+                throw new RunPlans.RejectedRunException(cause);
+            }
+            // A run that has started must still be judged. Its plan has fitted before, and may again once other runs
+            // have ended.
+            problem = cause;
+            Thread.sleep(CRASH_RETRY_DELAY);
+        }
         // After one crash the plan is loaded alone, so that no other run's crashes count against this one.
-        CompletableFuture<Void> release =
-                counter.hasUnfinishedAttempt() ? SharedJudge.INSTANCE.acquirePermit() : new CompletableFuture<>();
+        CompletableFuture<Void> release = hasCrashed ? SharedJudge.INSTANCE.acquirePermit() : new CompletableFuture<>();
         try {
-            if (!counter.beginAttempt()) {
-                throw new RunPlans.RejectedRunException(
-                        CrashCounter.LIMIT
-                                + " coordinators in a row ended while loading the plan of this run; their heap may be too small");
-            }
-            PreparedRun run;
-            try {
-                run = prepareRun(scratch);
-            } catch (IOException | RuntimeException e) {
-                counter.finishAttempt();
-                throw e;
-            }
-            try {
-                counter.finishAttempt();
-            } catch (RuntimeException e) {
-                run.close();
-                throw e;
-            }
-            return run;
+            var _ = counter.beginAttempt();
+            return prepareRun(scratch);
         } finally {
             release.complete(null);
+            // Only the end of the process skips this.
+            counter.resetCount();
         }
     }
 

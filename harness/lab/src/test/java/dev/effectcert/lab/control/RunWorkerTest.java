@@ -11,11 +11,11 @@ import dev.effectcert.lab.queue.RegistryFixture;
 import dev.effectcert.lab.queue.RegistrySession;
 import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.lab.queue.RunStore;
+import dev.effectcert.plan.Profiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,8 +26,10 @@ class RunWorkerTest extends RegistryFixture {
     private CoordinatorContext context;
     private RunWorker worker;
 
-    @BeforeEach
-    void admitRun(@TempDir Path directory) throws Exception {
+    @TempDir
+    Path directory;
+
+    private void admitRun(String profileYaml) throws Exception {
         startRegistry(directory);
         RegistrySession session = openSession();
         runs = new RunStore(session);
@@ -46,7 +48,18 @@ class RunWorkerTest extends RegistryFixture {
                 null,
                 null,
                 directory);
-        RunSpec spec = createSpec("run", "red", "build", "an archive that the registry lacks");
+        RunSpec spec = new RunSpec(
+                "run",
+                Instant.EPOCH,
+                1,
+                null,
+                createSpec("run", "red", "", "").submission(),
+                "build",
+                "an archive that the registry lacks",
+                runs.addProfile(Profiles.parseYaml("profile", profileYaml)),
+                List.of(8),
+                null,
+                "");
         Allocation allocation = new Allocation(Instant.EPOCH, List.of(), 1);
         runs.addRun(spec);
         runs.updateRun("run", run -> run.withAllocation(allocation));
@@ -54,12 +67,30 @@ class RunWorkerTest extends RegistryFixture {
         worker = new RunWorker(lab, spec, allocation);
     }
 
-    @Test
-    void shouldCancelRunWhosePlanEndedThreeCoordinators() {
+    private void countCrashes() {
         CrashCounter counter = new CrashCounter(context, CrashCounter.Task.PLANNING, "run");
         for (int crash = 0; crash < CrashCounter.LIMIT; crash++) {
             assertThat(counter.beginAttempt()).isTrue();
         }
+    }
+
+    @Test
+    void shouldResetCountOnInterruptedThread() throws Exception {
+        admitRun("{extends: quick}");
+        countCrashes();
+        CrashCounter counter = new CrashCounter(context, CrashCounter.Task.PLANNING, "run");
+
+        Thread.currentThread().interrupt();
+        counter.resetCount();
+
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(counter.hasUnfinishedAttempt()).isFalse();
+    }
+
+    @Test
+    void shouldCancelRunWhosePlanEndedThreeCoordinators() throws Exception {
+        admitRun("{extends: quick, workflows: 2000000, steps: 5000000}");
+        countCrashes();
 
         worker.finishRun();
 
@@ -71,7 +102,11 @@ class RunWorkerTest extends RegistryFixture {
     }
 
     @Test
-    void shouldCancelRunWhoseEveryAttemptThrows() {
+    void shouldCancelRunWhoseEveryAttemptThrows() throws Exception {
+        admitRun("{extends: certification}");
+        // A plan of this size ended no coordinator, so the attempts still take place.
+        countCrashes();
+
         worker.finishRun();
 
         assertThat(runs.getRun("run").getState()).isEqualTo(RunState.CANCELLED);
