@@ -164,6 +164,20 @@ class ClaimBoundTest {
         scriptQueuedStep(5, 3990).assertRepeat(Reason.EXPLAINED_REPEAT);
     }
 
+    /** Host B's messages begin with status requests at 1 s, and do not pause before its claim at 3 s. */
+    @Test
+    void shouldExplainASuccessorsTimeoutInAPrefetchBuffer() {
+        Manifest manifest = Runs.createManifestWithStepTimeout(
+                Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, Duration.ofSeconds(3));
+        StepScript script = showIdsInControls(History.create(manifest).scriptLoadStep())
+                .sendEffect(A, "first", 7000)
+                .sendEffect(B, "second", 7100)
+                .sendEffect(B, "third", 7200);
+
+        nameWorkflow(nameWorkflow(nameWorkflow(script, A, 5, 0), B, 1000, 0), B, 7090, 0)
+                .assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
     /** The first message is a status request and the second the claim, which a prefetcher sends in the other order. */
     @Test
     void knownIssueAnEarlyMessageIsTakenForTheClaimOfAQueuedStep() {

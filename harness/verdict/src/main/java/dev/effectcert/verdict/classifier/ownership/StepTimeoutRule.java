@@ -45,7 +45,7 @@ final class StepTimeoutRule implements LossRule {
         // Without a new record, the messages that followed an earlier one may never have paused.
         long namedNs = owner.namings().stream()
                 .filter(naming -> naming.maxNs()
-                        >= handover.claimNs() - handover.timeouts().stallNs())
+                        >= owner.earliestClaimNs() - handover.timeouts().stallNs())
                 .mapToLong(TimeRange::minNs)
                 .min()
                 .orElse(owner.namings().isEmpty() ? owner.startNs() : handover.claimNs());
