@@ -22,3 +22,4 @@ It had denied that a stop and the exit after it can end two executions, that an 
 
 The manual's 100,000 seeds then found five more errors of the judge. Four reruns after completion had passed: three by the long limit for an owner whose message was held, which now applies only to a host's first execution of the step,
 and one by an outbox whose delay was measured from a step timeout instead of the restart. A late grant to a long poll had failed, because its successor's body failed and left no effect.
+A second pass over those seeds, with engines that claim steps ahead, found one more: a held renewal of an earlier step was ignored during a wait. It now leaves doubt.

@@ -145,6 +145,13 @@ class StepTriggerTest {
     }
 
     @Test
+    void shouldNotFailAnOwnerWhoseRenewalsAnEarlierMessageBlockedInTheWait() {
+        runTwice(scriptWait(WaitKind.LONG_TIMER), DUE_MS + 10, A, DUE_MS + 50)
+                .holdRequest(A, 0, false, -2100, 3000)
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @Test
     void shouldNotFailAnOwnerWhoseGrantToALongPollPrecededTheFailedExecution() {
         StepScript script = RepeatScripts.scriptScenario()
                 .profileRequests(List.of(), List.of("poll"))

@@ -212,10 +212,12 @@ final class OwnershipBuilder {
         disturbances.removeIf(
                 hold -> belongsToAnotherStep(hold, claimNs - maxAgeNs) || precedesClaim(hold, executor, startNs));
         // Another step's message can still block the thread that renews this lease, for as long as both last.
+        // A step that was claimed ahead has a lease before it begins.
+        long leaseStartNs = certainty == Certainty.POSSIBLE && workflow.waitKind() != null ? claimNs : startNs;
         for (Disturbance hold : heldMessages) {
             if (belongsToAnotherStep(hold, claimNs - maxAgeNs)
-                    && startNs + timeouts.takeoverNs() / 4 <= hold.getEndNs()) {
-                disturbances.add(hold.withPeriod(new TimeRange(startNs, hold.getEndNs())));
+                    && leaseStartNs + timeouts.takeoverNs() / 4 <= hold.getEndNs()) {
+                disturbances.add(hold.withPeriod(new TimeRange(leaseStartNs, hold.getEndNs())));
             }
         }
         List<Long> attemptTimesNs = new ArrayList<>();
