@@ -6,7 +6,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 
 | Rows | State | Tests | Journal |
 |---|---|---|---|
-| N1, N2, L6 | Fixed | `StepTriggerTest` | [loss-before-wait-ended](bug-loss-before-wait-ended.md) |
+| N1, N2, L6 | No longer a pass. A wait gives `blocked`, also for a correct engine that claims ahead; the branch case fails | `StepTriggerTest`, and its `knownIssue*` | [loss-before-wait-ended](bug-loss-before-wait-ended.md) |
 | N3 | Fixed | `DeliveryFailuresTest` | [abandonment-after-missing-acks](bug-abandonment-after-missing-acks.md) |
 | N4 | Fixed | `RegistryRestoreTest`, `LabRollbackTest` | [restored-registry-erases-newer-disk](bug-restored-registry-erases-newer-disk.md) |
 | N5 | Fixed | `StoresTest`, `CoordinatorTakeoverTest` | [cancelled-run-passes](bug-cancelled-run-passes.md) |
@@ -45,14 +45,14 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J3, J24, D4 | Four classes are fixed. The rest is open, and mostly inherent | `LeaseSimulationTest.knownIssue*` | [violations-beside-a-fault](bug-violations-beside-a-fault.md) |
 | J4, D3 | Not measured again: it needs a fresh blind set |  |  |
 | J5, D5, J20 | Argued to be inherent; no attempt |  | [outside-the-contract](bug-outside-the-contract.md) |
-| J6, D6, D38 | Fixed as far as the evidence allows | `DroppedAgentTest` | [repeat-on-cell-agent](bug-repeat-on-cell-agent.md) |
-| J7, D29 | An experiment was added |  | [undetermined-repeats](bug-undetermined-repeats.md) |
+| J6, D6, D38 | Partly fixed, and the audit is clean on seed 502. An unjustified repeat on a dropped agent is still `runner_blocked` unless it recurs | `DroppedAgentTest` | [repeat-on-cell-agent](bug-repeat-on-cell-agent.md) |
+| J7, D29 | Fixed by a longer sequence; shown in one filtered run |  | [undetermined-repeats](bug-undetermined-repeats.md) |
 | J8, D36 | Not examined, apart from N6 |  |  |
 | J9, D23 | Fixed | `TunnelDelayTest` | [tunnel-delay-unrecorded](bug-tunnel-delay-unrecorded.md) |
 | J10, D32, D39 | The README is corrected. The adapters have not run all of `thorough` under rules 4 |  |  |
 | J11, J60, D22, D62 | Fixed | `LeaseSimulationTest` | [simulator-command](bug-simulator-command.md) |
 | J12, J25, J33, D27, D30 | Argued to be inherent |  | [undetermined-repeats](bug-undetermined-repeats.md) |
-| J13 | Fixed | `ClaimBoundTest` | [queue-time-as-step-timeout](bug-queue-time-as-step-timeout.md) |
+| J13 | Partly fixed | `ClaimBoundTest`, and its `knownIssue*` | [queue-time-as-step-timeout](bug-queue-time-as-step-timeout.md) |
 | J14, D17 | Fixed for an engine that runs a workflow on one host. Open for shared queues | `MissingEffectClassifierTest.knownIssue*` | [any-host-excuses-abandonment](bug-any-host-excuses-abandonment.md) |
 | J15, D7, D8 | Open | `RacesTest.knownIssue*` | [proven-race-misses-defect](bug-proven-race-misses-defect.md) |
 | J18, D16 | The ack timeout is fixed. Derived execution ids are open | `ManifestContradictionTest`, and its `knownIssue*` | [ack-timeout-untested](bug-ack-timeout-untested.md) |
@@ -61,7 +61,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J22, D9 to D12, D14 | Single faults of the sequences are now required. The rest is open | `EnumeratorTest.knownIssue*` | [optional-faults](bug-optional-faults.md) |
 | J28, D53 | Not reproduced; two unbounded waits were removed | `SharedJudgeTest` | [deposed-coordinator-waits-for-workers](bug-deposed-coordinator-waits-for-workers.md) |
 | J29, J49 | A stuck candidate is fixed; the journal has the rest | `RegistryFaultTest` | [registry-under-starvation](bug-registry-under-starvation.md) |
-| J30, D37 | Fixed while the receipts' nodes are only down. Inherent if they are restored too | `LabRollbackTest`, `RollbackDetectorTest.knownIssue*` | [second-verdict-after-restore](bug-second-verdict-after-restore.md) |
+| J30, D37 | Narrowed. Open if the receipts' nodes are restored too, or after two outages | `LabRollbackTest`, `RollbackDetectorTest.knownIssue*` | [second-verdict-after-restore](bug-second-verdict-after-restore.md) |
 | J31 | Fixed | `ArchiveStoreTest` | [archive-deletion-and-repair](bug-archive-deletion-and-repair.md) |
 | J32, D34 | Open | `SealProtocolTest.knownIssue*` | [attempt-between-confirmation-and-commit](bug-attempt-between-confirmation-and-commit.md) |
 | J35, D24 | Stalls are recorded; not reproduced on a real disk | `DiskProbeTest`, `LabStallTest` | [disk-stall-blamed-on-engine](bug-disk-stall-blamed-on-engine.md) |
@@ -80,3 +80,19 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | D55, D74 to D78 | Inherent, and documented: the harness cannot see what is not sent to it, or keep what every copy has lost |  |  |
 | J16, J17, J23, J26, J27, J34, J36, J38, J40, J41, J42, J44, J45, J47, J48, J51, J52, J53, J54, J55, J56, J57, J58, J59 | Not examined yet | | |
 | D15, D18, D19, D20, D25, D26, D31, D33, D35, D44, D46, D47, D48, D49, D50, D52, D54, D58, D60, D61, D63, D64, D65, D66, D69, D71, D72, D73 | Not examined yet | | |
+
+## Leads from the tests of 0.4.0
+
+None has been reproduced.
+
+- BullMQ 6.9.14 ran a tick again after the reply to a schedule's upsert was lost, in two runs. It looks like BullMQ's own duplicate.
+- The correct variant `session-lock` failed a sequence that reset an owner past its gate. Those sequences were withdrawn; whether the variant or the judge was wrong is not settled.
+- With one Redis script or route for all operations, the reply that grants a claim may never be a point. MongoDB's `commitTransaction` may count as idle traffic.
+- Engines with only peers get no `resubmission-after-restart` or `lost-reply` scenario.
+- An engine that records branches only at their join now fails; no real one was tried.
+- A replay is judged as a scenario only if the new manifest yields the same experiment.
+- Removing a shard probably makes older evidence unfetchable. `buildRetention` counts from the upload, not from the last use.
+- A run that is `published` in a backup and was purged later may retry for ever after a restore. A restored run could execute again while the nodes that know it are down.
+- Two slow disks of the first shard stop admission, and `truncated-*` copies of a registry log are never removed.
+- In a lab, endless redelivery may exceed `requestsPerSecond`, and be blocked instead of failed.
+- The built-in Redis accepts `--requirepass`, but its readiness check has no password.

@@ -4,6 +4,7 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
@@ -84,6 +85,19 @@ class StepTriggerTest {
         runTwice(scriptWait(kind), DUE_MS + 1000, B, DUE_MS + 10)
                 .injectFault(Fault.Kind.PAUSE, A, 1000, DUE_MS + 990)
                 .assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    /** An owner that runs a step which it never claimed leaves the same records, and deserves to fail. */
+    @Test
+    void knownIssueACorrectOwnerThatClaimedTheStepAheadIsBlocked() {
+        Reason reason = runTwice(scriptWait(WaitKind.LONG_TIMER), DUE_MS + 1000, B, DUE_MS + 10)
+                .injectFault(Fault.Kind.PAUSE, A, 1000, DUE_MS + 990)
+                .getRepeat()
+                .reason();
+
+        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.EXPLAINED_REPEAT))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("UNDETERMINED_REPEAT");
     }
 
     @ParameterizedTest

@@ -16,6 +16,8 @@ import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.RepeatScripts.scriptWithoutTakeover;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
@@ -130,6 +132,20 @@ class StoreLinkRulesTest {
     @ParameterizedTest
     @CsvSource({"true, AVOIDABLE_REPEAT", "false, UNDETERMINED_REPEAT"})
     void shouldProveALossByAPeersExitOnlyIfTheOwnerUsedThatPeer(boolean isRefused, Reason expected) {
+        scriptPeerExit(isRefused).assertRepeat(expected);
+    }
+
+    /** The refused request may be a poll of a peer that holds nothing of the step. No record names the peer that does. */
+    @Test
+    void knownIssueARefusedPollOfAnyStoppedPeerExcusesARepeat() {
+        Reason reason = scriptPeerExit(true).getRepeat().reason();
+
+        assertThatThrownBy(() -> assertThat(reason).isIn(UNDETERMINED_REPEAT, Reason.UNJUSTIFIED_REPEAT))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("AVOIDABLE_REPEAT");
+    }
+
+    private static StepScript scriptPeerExit(boolean isRefused) {
         ObjectNode manifest = Json.MAPPER.valueToTree(
                 Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, Capability.PEER_LINKS));
         manifest.putArray("services");
@@ -141,7 +157,7 @@ class StoreLinkRulesTest {
         if (isRefused) {
             script.addEvent(900, new ConnectionClosed(A, true, false)).sendEffect(A, "first", 1000);
         }
-        script.assertRepeat(expected);
+        return script;
     }
 
     @ParameterizedTest
