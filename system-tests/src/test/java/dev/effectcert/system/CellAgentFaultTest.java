@@ -4,6 +4,7 @@ import static dev.effectcert.system.CoordinatorTakeoverTest.EXPERIMENT_PROFILE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.coordinator.RunExecution;
+import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;
@@ -17,6 +18,24 @@ import org.junit.jupiter.api.io.TempDir;
 class CellAgentFaultTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
+
+    @Test
+    void shouldPassWithoutAgentThatIsLostAfterTheDecisionToSeal() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory);
+                RunExecution execution = lab.takeOverRun(
+                        lab.killSecondAgentAt(lab.createRegistration(EXPERIMENT_PROFILE), "/commit-seal"),
+                        output,
+                        _ -> {})) {
+            Verdict verdict = execution.executeRun().verdict();
+
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+            assertThat(Bundle.open(output.resolve("evidence")).listCompleteSeals())
+                    .extracting(seal -> seal.stream().agent())
+                    .containsExactly(0);
+        }
+        CommandProcess.runCommand(directory, "verify out", 0);
+    }
 
     @Test
     void shouldPassWithoutAgentThatIsLostBeforeTheAssignment() throws Exception {

@@ -19,6 +19,8 @@ import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -91,6 +93,36 @@ final class DaemonLab implements AutoCloseable {
         Placement placement =
                 new Placement(StepTokens.generateKey(), List.of(addresses.subList(0, 3)), addresses.subList(3, 5));
         return new RunRegistration(run, placement.encodeJson(), Instant.now());
+    }
+
+    /** Returns {@code registration} with a relay before the second agent, which is killed instead of getting a request for {@code path}. */
+    RunRegistration killSecondAgentAt(RunRegistration registration, String path) {
+        NetClient client = vertx.createNetClient();
+        Address agent = addresses.getLast();
+        NetServer relay = VertxRuntime.awaitResult(vertx.createNetServer()
+                .connectHandler(caller -> {
+                    caller.pause();
+                    client.connect(agent.port(), agent.host())
+                            .onFailure(_ -> caller.close())
+                            .onSuccess(callee -> {
+                                callee.pipeTo(caller);
+                                caller.handler(bytes -> {
+                                            if (bytes.toString().contains(path)) {
+                                                daemons.getLast().getHandle().destroyForcibly();
+                                            } else {
+                                                callee.write(bytes);
+                                            }
+                                        })
+                                        .resume();
+                            });
+                })
+                .listen(0, agent.host()));
+        Placement direct = Placement.decodeJson(registration.coordinatorData());
+        Placement relayed = new Placement(
+                direct.tokenKey(),
+                direct.shards(),
+                List.of(direct.agents().getFirst(), Address.ofLoopback(relay.actualPort())));
+        return new RunRegistration(registration.description(), relayed.encodeJson(), registration.submittedAt());
     }
 
     /** Acquires the next epoch, and returns its execution of {@code registration}. */

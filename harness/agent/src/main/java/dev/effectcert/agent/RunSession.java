@@ -127,7 +127,7 @@ final class RunSession implements AutoCloseable {
                 context, proxy, directory, sandbox, maxCellCount, new RemoteScheduler(tunnelClient, assignment));
         runner = new PhaseRunner(context, deployment, proxy, faultLog, experiments, hooks);
         phases = new PhaseQueue(context, runner, experiments);
-        sandbox.startMonitor(this::stopAtLimit, this::recordFailure);
+        sandbox.startMonitor(this::stopAtLimit, cause -> failRun(String.valueOf(cause.getMessage())));
         List<EventExecutor> eventLoops = StreamSupport.stream(
                         ((VertxInternal) vertx).nettyEventLoopGroup().spliterator(), false)
                 .toList();
@@ -188,7 +188,12 @@ final class RunSession implements AutoCloseable {
     }
 
     boolean confirmSeal() {
-        return gateway.isSealPrepared();
+        if (assignment.agentIndex() == 0) {
+            // Its own commit is the decision, so it observes until then.
+            return gateway.isSealPrepared();
+        }
+        runner.listHosts().forEach(Host::recordCurrentStall);
+        return awaitWitness(gateway.confirmSeal());
     }
 
     void abortSeal() {

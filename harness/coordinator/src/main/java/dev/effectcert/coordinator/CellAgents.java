@@ -65,6 +65,10 @@ record CellAgents(AgentGroup allAgents, IntPredicate isCellAgent, StreamFence fe
         return remaining;
     }
 
+    AgentGroup excludeDroppedAgents() throws InterruptedException {
+        return excludeAgents(decideDrop(List.of()));
+    }
+
     boolean areCellAgents(List<Integer> agents) {
         return !agents.isEmpty() && agents.stream().allMatch(isCellAgent::test);
     }

@@ -62,7 +62,13 @@ final class PhaseDriver {
                 return runPhases();
             } catch (RunAbortedException e) {
                 if (!cellAgents.dropFailedAgents(e)) {
-                    throw e;
+                    if (!cellAgents.areCellAgents(e.getAgents())) {
+                        throw e;
+                    }
+                    // After the decision to seal, their confirmations have completed their evidence.
+                    return new SealProtocol(cellAgents.excludeDroppedAgents())
+                            .finishCommittedSeal()
+                            .orElseThrow(() -> e);
                 }
             }
         }

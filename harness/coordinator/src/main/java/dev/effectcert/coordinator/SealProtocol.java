@@ -4,7 +4,10 @@ import dev.effectcert.evidence.StreamSeal;
 import java.util.List;
 import java.util.Optional;
 
-/** The two-phase seal. The first agent's commit is the decision, so a successor can read it from that agent. */
+/**
+ * The two-phase seal. The first agent's commit is the decision, so a successor can read it from that agent. The others hold
+ * their requests from their confirmation until they learn the decision, so none can record an attempt that it has missed.
+ */
 final class SealProtocol {
     private static final String LATE_ATTEMPT = "the quiet window restarted after another agent had committed the seal";
 
@@ -16,35 +19,56 @@ final class SealProtocol {
         firstAgent = agents.selectRange(0, 1);
     }
 
-    /** Returns the seals of all streams, or empty if an attempt restarted the quiet window before the decision. */
+    /** Returns the seals of the agents that respond, or empty if an attempt restarted the quiet window before the decision. */
     Optional<List<StreamSeal>> attemptSeal() throws InterruptedException {
-        // The second round shows that no agent saw an attempt before the last agent had drained its sockets.
-        boolean isCommitted = !allAgents
-                        .callAll(agent -> agent.getClient().prepareSeal())
-                        .contains(false)
-                && !allAgents.callAll(agent -> agent.getClient().confirmSeal()).contains(false)
-                && firstAgent
+        return allAgents.callAll(agent -> agent.getClient().prepareSeal()).contains(false) ? abortSeal() : resumeSeal();
+    }
+
+    /** Commits a seal that every agent has prepared, possibly for a predecessor, and aborts any other. */
+    Optional<List<StreamSeal>> resumeSeal() throws InterruptedException {
+        // The agents that hold only cells are last. They confirm first, so that their stall makes no other agent's
+        // canaries lapse.
+        for (int index = allAgents.agents().size() - 1; index > 0; index--) {
+            if (!confirmSeal(allAgents.selectRange(index, index + 1))) {
+                return abortSeal();
+            }
+        }
+        return firstAgent
                         .callAll(agent -> agent.getClient().commitSeal())
                         .getFirst()
-                        .isPresent();
-        return applyDecision(isCommitted);
+                        .isPresent()
+                ? Optional.of(commitAgents())
+                : abortSeal();
     }
 
-    /** Completes a seal that a predecessor committed, and aborts one that it only prepared. */
-    Optional<List<StreamSeal>> resumeSeal() throws InterruptedException {
+    /** Returns the seals if the first agent has committed. Otherwise it no longer can, and the other agents are left as they are. */
+    Optional<List<StreamSeal>> finishCommittedSeal() throws InterruptedException {
         // An abort leaves only a committed seal confirmed.
         firstAgent.sendToAll(agent -> agent.getClient().abortSeal());
-        return applyDecision(
-                firstAgent.callAll(agent -> agent.getClient().confirmSeal()).getFirst());
+        return confirmSeal(firstAgent) ? Optional.of(commitAgents()) : Optional.empty();
     }
 
-    private Optional<List<StreamSeal>> applyDecision(boolean isCommitted) throws InterruptedException {
-        if (!isCommitted) {
+    private Optional<List<StreamSeal>> abortSeal() throws InterruptedException {
+        Optional<List<StreamSeal>> seals = finishCommittedSeal();
+        if (seals.isEmpty()) {
             allAgents.sendToAll(agent -> agent.getClient().abortSeal());
-            return Optional.empty();
         }
-        List<List<StreamSeal>> seals = allAgents.callAll(agent ->
-                agent.getClient().commitSeal().orElseGet(() -> agent.getClient().forceSeal(LATE_ATTEMPT)));
-        return Optional.of(seals.stream().flatMap(List::stream).toList());
+        return seals;
+    }
+
+    private static boolean confirmSeal(AgentGroup agents) throws InterruptedException {
+        return !agents.callAll(agent -> agent.getClient().confirmSeal()).contains(false);
+    }
+
+    /** The streams of an agent that fails now are recovered, and the judge decides whether they suffice. */
+    private List<StreamSeal> commitAgents() throws InterruptedException {
+        return allAgents
+                .excludeSilent()
+                .callAvailable(agent -> agent.getClient()
+                        .commitSeal()
+                        .orElseGet(() -> agent.getClient().forceSeal(LATE_ATTEMPT)))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 }

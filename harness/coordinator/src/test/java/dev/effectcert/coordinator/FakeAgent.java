@@ -22,6 +22,9 @@ class FakeAgent implements AgentClient {
     final Set<Integer> droppedAgents = new TreeSet<>();
     boolean isQuiet = true;
     boolean isPrepared;
+    boolean isConfirmed;
+    boolean hasHeldAttempt;
+    int storedAttemptCount;
     boolean isSealed;
     boolean isDrainDeadlinePassed;
     Phase phaseOfSkip;
@@ -47,7 +50,12 @@ class FakeAgent implements AgentClient {
     }
 
     void receiveAttempt() {
-        isPrepared = false;
+        if (isConfirmed) {
+            hasHeldAttempt = true;
+        } else {
+            isPrepared = false;
+            storedAttemptCount++;
+        }
     }
 
     StreamSeal getSeal() {
@@ -107,12 +115,18 @@ class FakeAgent implements AgentClient {
 
     @Override
     public boolean confirmSeal() {
-        return isPrepared || isSealed;
+        isConfirmed = isPrepared && index > 0;
+        return (isPrepared && !hasHeldAttempt) || isSealed;
     }
 
     @Override
     public void abortSeal() {
         isPrepared = false;
+        isConfirmed = false;
+        if (hasHeldAttempt && !isSealed) {
+            hasHeldAttempt = false;
+            receiveAttempt();
+        }
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.effectcert.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.agent.api.Progress;
@@ -226,7 +225,7 @@ class PhaseDriverTest {
     }
 
     @Test
-    void shouldAbortIfCellAgentFailsAfterTheDecisionToSeal() {
+    void shouldSealIfCellAgentFailsAfterTheDecisionToSeal() throws Exception {
         isSecondCellAgent = true;
         second = new FakeAgent(1) {
             @Override
@@ -235,7 +234,8 @@ class PhaseDriverTest {
             }
         };
 
-        assertThatThrownBy(() -> createDriver().driveToSeal()).hasMessageContaining("the run was lost");
+        assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
+        assertThat(first.droppedAgents).isEmpty();
     }
 
     @Test
@@ -310,18 +310,22 @@ class PhaseDriverTest {
     }
 
     @Test
-    void knownIssueCellAgentLostAfterTheDecisionToSealAbortsTheRun() {
+    void shouldFinishSealOfPredecessorWithoutCellAgent() throws Exception {
         isSecondCellAgent = true;
+        first.isSealed = true;
         second = new FakeAgent(1) {
+            @Override
+            public List<Integer> dropAgents(List<Integer> agents) {
+                throw new HttpStatusException(404, "the run was lost");
+            }
+
             @Override
             public Optional<List<StreamSeal>> commitSeal() {
                 throw new HttpStatusException(404, "the run was lost");
             }
         };
 
-        assertThatThrownBy(() -> assertThatCode(createDriver()::driveToSeal).doesNotThrowAnyException())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContainingAll("RunAbortedException", "the run was lost");
+        assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
     }
 
     private CellAgents createAgents(Duration timeout) {

@@ -1,7 +1,6 @@
 package dev.effectcert.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.StreamSeal;
 import java.time.Duration;
@@ -57,8 +56,7 @@ class SealProtocolTest {
     }
 
     @Test
-    void shouldAbortSealThatPredecessorOnlyPrepared() throws Exception {
-        first.prepareSeal();
+    void shouldAbortSealThatPredecessorPreparedInPart() throws Exception {
         second.prepareSeal();
 
         assertThat(createProtocol().resumeSeal()).isEmpty();
@@ -85,7 +83,7 @@ class SealProtocolTest {
     }
 
     @Test
-    void knownIssueAttemptBetweenConfirmationAndDecisionRestartsNoQuietWindow() throws Exception {
+    void shouldStoreNoAttemptBetweenConfirmationAndCommit() throws Exception {
         first = new FakeAgent(0) {
             @Override
             public Optional<List<StreamSeal>> commitSeal() {
@@ -94,12 +92,29 @@ class SealProtocolTest {
             }
         };
 
-        Optional<List<StreamSeal>> seals = createProtocol().attemptSeal();
+        assertThat(createProtocol().attemptSeal()).contains(List.of(first.getSeal(), second.getSeal()));
+        assertThat(second.harnessFailure).isNull();
+        assertThat(second.storedAttemptCount).isZero();
+    }
 
-        assertThat(second.harnessFailure).as("what denies a pass").contains("quiet window restarted");
-        assertThatThrownBy(() -> assertThat(seals).as("the seals").isEmpty())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("the seals");
+    @Test
+    void shouldAbortSealOfPredecessorIfAttemptIsHeld() throws Exception {
+        first.prepareSeal();
+        second.prepareSeal();
+        second.confirmSeal();
+        second.receiveAttempt();
+
+        assertThat(createProtocol().resumeSeal()).isEmpty();
+        assertThat(second.storedAttemptCount).isEqualTo(1);
+    }
+
+    @Test
+    void shouldCommitSealThatPredecessorLeftConfirmed() throws Exception {
+        first.prepareSeal();
+        second.prepareSeal();
+        second.confirmSeal();
+
+        assertThat(createProtocol().resumeSeal()).contains(List.of(first.getSeal(), second.getSeal()));
     }
 
     private SealProtocol createProtocol() {

@@ -120,23 +120,35 @@ final class ConnectionLoop {
         sequencer.sequenceEvent(event, lane::appendRecord);
     }
 
-    /** Returns the record of {@code request}, or null if the seal is committed. */
+    /** Returns the record of {@code request}, or null if the seal is committed. Runs {@code onSealed} if it is not stored. */
     @Nullable
-    EvidenceRecord recordRequest(Event request, Runnable onDurable) {
+    EvidenceRecord recordRequest(Event request, Runnable onDurable, Runnable onSealed) {
         if (lane.isFull()) {
             setOverloaded(true);
         }
-        EvidenceRecord record = sequencer.sequenceRequest(request);
-        if (record == null) {
+        Sequencer.SequencedRequest sequenced = sequencer.sequenceRequest(request);
+        if (sequenced == null) {
+            onSealed.run();
             return null;
         }
+        EvidenceRecord record = sequenced.record();
+        if (sequenced.isStored() == null) {
+            storeRequest(record, onDurable);
+        } else {
+            var _ = sequenced
+                    .isStored()
+                    .thenAccept(isStored -> submitTask(isStored ? () -> storeRequest(record, onDurable) : onSealed));
+        }
+        return record;
+    }
+
+    private void storeRequest(EvidenceRecord record, Runnable onDurable) {
         Runnable completion = () -> finishRequest(record, onDurable);
-        if (request instanceof Attempt attempt && attempt.sender().equals(Sender.CANARY)) {
+        if (record.event() instanceof Attempt attempt && attempt.sender().equals(Sender.CANARY)) {
             lane.appendToShard(Canaries.getShardOfStep(config, attempt.step()), record, () -> submitTask(completion));
         } else {
             requests.addRecord(record, completion);
         }
-        return record;
     }
 
     /** Completes once the lane's queue holds every request that had its sequence number before this call. */
@@ -150,13 +162,14 @@ final class ConnectionLoop {
         return awaitTimer().thenCompose(_ -> awaitTimer());
     }
 
-    /** Submits the last requests, and records the stall and the missing acks that would otherwise look prompt. */
-    CompletableFuture<Void> recordOpenOutcomes() {
+    /** Submits the last requests, and records the stall and the acks missing for {@code minDelayNs}, which would otherwise look prompt. */
+    CompletableFuture<Void> recordOpenOutcomes(long minDelayNs) {
         return CompletableFuture.runAsync(
                 () -> {
                     requests.submitRecords();
                     stalls.recordStall();
-                    List.copyOf(unackedAttempts.values())
+                    List.copyOf(unackedAttempts.values()).stream()
+                            .filter(attempt -> attempt.isUnackedFor(minDelayNs))
                             .forEach(attempt -> attempt.recordMissingAck(AckOutcome.WITHHELD));
                 },
                 eventLoop);

@@ -143,9 +143,7 @@ final class Exchange implements PendingResponse {
         byte[] bytes = problem.getBytes(StandardCharsets.UTF_8);
         String message = new String(bytes, 0, Math.min(bytes.length, MAX_PROBLEM_BYTES), StandardCharsets.UTF_8);
         Event event = wrapEvent(new InvalidRequest(getSender(), path, message, bodyPrefix));
-        if (loop.recordRequest(event, () -> sendError(status, message)) == null) {
-            sendGone();
-        }
+        loop.recordRequest(event, () -> sendError(status, message), this::sendGone);
     }
 
     void sendGone() {

@@ -41,10 +41,18 @@ public interface Gateway extends DeploymentGateway {
      */
     CompletableFuture<Boolean> prepareSeal();
 
-    /** Returns whether the seal is committed, or is prepared and nothing has restarted the quiet window since. */
+    /** Returns whether the seal is committed or confirmed, or is prepared and nothing has restarted the quiet window since. */
     boolean isSealPrepared();
 
-    /** Cancels a prepared seal. It has no effect on a committed one. */
+    /**
+     * If the seal is still prepared, stores {@code SealConfirmed}, after which nothing restarts the window. Later requests wait: an
+     * abort records them, and a commit answers them with 410. Idempotent.
+     *
+     * @return whether the seal is committed, or is confirmed and no attempt is waiting
+     */
+    CompletableFuture<Boolean> confirmSeal();
+
+    /** Cancels a prepared or confirmed seal. It has no effect on a committed one. */
     void abortSeal();
 
     /**

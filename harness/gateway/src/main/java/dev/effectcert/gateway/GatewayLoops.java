@@ -71,9 +71,18 @@ final class GatewayLoops implements Recorder {
                 .thenCompose(_ -> callEach(loops, ConnectionLoop::drainSockets));
     }
 
+    /** Confirms a prepared seal, and stores every record up to the confirmation, since the agent may not live to close its streams. */
+    CompletableFuture<Void> confirmSeal() {
+        // An attempt that is younger than the window has aborted the seal, and may still get its ack.
+        return callEach(loops, loop -> loop.recordOpenOutcomes(sequencer.getQuietWindowNs()))
+                .thenRun(() -> sequencer.confirmSeal(lanes.getFirst()::appendRecord))
+                .thenCompose(_ -> flushRecords())
+                .thenCompose(_ -> callEach(lanes, Lane::flushShardRecords));
+    }
+
     /** Writes the last records and closes the streams. The seal must be committed. */
     CompletableFuture<List<StreamSeal>> sealStreams() {
-        return callEach(loops, ConnectionLoop::recordOpenOutcomes).thenCompose(_ -> {
+        return callEach(loops, loop -> loop.recordOpenOutcomes(0)).thenCompose(_ -> {
             recordLatencySample();
             recordEvent(new Sealed());
             return lanes.stream()

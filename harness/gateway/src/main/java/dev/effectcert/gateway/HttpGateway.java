@@ -161,7 +161,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public CompletableFuture<Boolean> prepareSeal() {
-        if (sequencer.isCommitted()) {
+        if (!sequencer.isObserving()) {
             return CompletableFuture.completedFuture(true);
         }
         // The accept queue is FIFO, so an acked canary shows that every earlier connection has reached a lane.
@@ -174,6 +174,17 @@ public final class HttpGateway implements Gateway {
     @Override
     public boolean isSealPrepared() {
         return sequencer.isSealPrepared();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmSeal() {
+        if (sequencer.isCommitted()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        if (!sequencer.isSealPrepared()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return loops.drainSockets().thenCompose(_ -> loops.confirmSeal()).thenApply(_ -> sequencer.isSealConfirmed());
     }
 
     @Override
@@ -191,6 +202,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public CompletableFuture<List<StreamSeal>> forceSeal() {
+        sequencer.abortSeal();
         tenants.forEach(tenant -> tenant.getPartitions().healAllHosts());
         return loops.drainSockets().thenCompose(_ -> {
             sequencer.commitSeal();

@@ -6,6 +6,7 @@ import dev.effectcert.witness.writer.EvidenceWriter;
 import dev.effectcert.witness.writer.RecordGroup;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,8 @@ final class Lane {
     private final EvidenceWriter writer;
     private final EventLoop eventLoop;
     private final List<Runnable> drainHandlers = new CopyOnWriteArrayList<>();
-    // These three belong to the event loop.
+    // These four belong to the event loop.
+    private final List<CompletableFuture<Void>> shardAppends = new ArrayList<>();
     private final Deque<Flush> flushes = new ArrayDeque<>();
     private long appendedCount;
     private long durableCount;
@@ -59,7 +61,22 @@ final class Lane {
 
     /** A flush does not wait for this record, so that a slow {@code shard} delays only its own canaries. */
     void appendToShard(int shard, EvidenceRecord record, Runnable onDurable) {
-        submitTask(() -> writer.appendToShard(shard, record, onDurable));
+        submitTask(() -> {
+            CompletableFuture<Void> append = new CompletableFuture<>();
+            shardAppends.removeIf(CompletableFuture::isDone);
+            shardAppends.add(append);
+            writer.appendToShard(shard, record, () -> {
+                onDurable.run();
+                append.complete(null);
+            });
+        });
+    }
+
+    /** Completes once the records of all earlier calls of {@link #appendToShard} are stored. */
+    CompletableFuture<Void> flushShardRecords() {
+        return CompletableFuture.completedFuture(shardAppends)
+                .thenComposeAsync(
+                        appends -> CompletableFuture.allOf(appends.toArray(CompletableFuture<?>[]::new)), eventLoop);
     }
 
     CompletableFuture<Void> flushRecords() {

@@ -39,11 +39,9 @@ final class PendingAttempt {
                 refuseAttempt(refusal.get());
                 return;
             }
-            unackedRecord =
-                    loop.recordRequest(exchange.wrapEvent(attempt), () -> hooks.onAttemptStored(attempt, exchange));
-            if (unackedRecord == null) {
-                exchange.sendGone();
-            } else {
+            unackedRecord = loop.recordRequest(
+                    exchange.wrapEvent(attempt), () -> hooks.onAttemptStored(attempt, exchange), this::sendGone);
+            if (unackedRecord != null) {
                 loop.addUnackedAttempt(unackedRecord.id(), this);
                 exchange.setAttempt(this);
             }
@@ -62,10 +60,22 @@ final class PendingAttempt {
         }
     }
 
+    boolean isUnackedFor(long delayNs) {
+        return unackedRecord != null && loop.getElapsedNs(unackedRecord.timeNs()) >= delayNs;
+    }
+
     void recordMissingAck(AckOutcome outcome) {
         if (unackedRecord != null) {
             resolveAck(unackedRecord, outcome);
         }
+    }
+
+    /** The record of a held attempt is discarded, so its response is no ack. */
+    private void sendGone() {
+        if (unackedRecord != null) {
+            resolveAck(unackedRecord, null);
+        }
+        exchange.sendGone();
     }
 
     private void refuseAttempt(Refusal refusal) {
@@ -76,9 +86,7 @@ final class PendingAttempt {
                 attempt.deliveryId(),
                 attempt.executionId(),
                 refusal));
-        if (loop.recordRequest(event, () -> sendRefusal(refusal)) == null) {
-            exchange.sendGone();
-        }
+        loop.recordRequest(event, () -> sendRefusal(refusal), exchange::sendGone);
     }
 
     private void sendRefusal(Refusal refusal) {

@@ -8,23 +8,27 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.plan.Plan;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts an agent's events in one order. A single lock covers the sequence, the clock, the quiet window and the seal, so
- * each request is either recorded before the commit, which it then aborts, or refused after it. Thread-safe.
+ * each request is either recorded, and then aborts a prepared seal, or refused. Thread-safe.
  */
 final class Sequencer {
     private enum State {
         OPEN,
         PREPARED,
+        /** The window is complete. Records are held until the decision. */
+        CONFIRMED,
         /** Requests are refused, while the outcomes of earlier ones are still recorded. */
         COMMITTED,
         SEALED
@@ -38,6 +42,9 @@ final class Sequencer {
 
     private final Map<Integer, Consumer<EvidenceRecord>> listenersByCell = new HashMap<>();
     private State state = State.OPEN;
+    /** Present from a confirmation until its abort. */
+    private @Nullable SealHold hold;
+
     private long preparedQuietStartNs;
     private long nextSequence;
     private @Nullable String harnessFailure;
@@ -56,23 +63,57 @@ final class Sequencer {
         listenersByCell.put(cell, listener);
     }
 
+    long getQuietWindowNs() {
+        return quietWindowNs;
+    }
+
     long getTimeNs() {
         return System.nanoTime() - originNs;
     }
 
     /** Passes the record of {@code event} to {@code queue} under the lock, so that none is queued after the seal. */
     synchronized void sequenceEvent(Event event, Consumer<EvidenceRecord> queue) {
-        if (state != State.SEALED) {
-            queue.accept(createRecord(event));
-            if (harnessFailure == null && event instanceof HarnessFailed failed) {
-                harnessFailure = failed.cause();
-            }
+        if (state == State.SEALED) {
+            return;
+        }
+        if (hold == null) {
+            queueEvent(createRecord(event), queue);
+        } else if (state == State.CONFIRMED) {
+            EvidenceRecord record = createRecord(event);
+            hold.addRecord(() -> queueEvent(record, queue), () -> {});
+        } else if (event instanceof Sealed) {
+            // The observation ended at the confirmation.
+            nextSequence = hold.getConfirmation().id().sequence() + 1;
+            queue.accept(createRecord(event, hold.getConfirmation().timeNs()));
         }
     }
 
-    /** Returns null once the seal is committed. The calling loop must queue the record before its next task. */
-    synchronized @Nullable EvidenceRecord sequenceRequest(Event request) {
-        return isCommitted() ? null : createRecord(request);
+    /**
+     * The record of a request.
+     *
+     * @param isStored null if the calling loop must queue the record before its next task; otherwise it completes under the lock,
+     *     once the seal is decided
+     */
+    record SequencedRequest(EvidenceRecord record, @Nullable CompletableFuture<Boolean> isStored) {}
+
+    /** Returns null once the seal is committed. */
+    synchronized @Nullable SequencedRequest sequenceRequest(Event request) {
+        if (isCommitted()) {
+            return null;
+        }
+        if (hold != null && hold.isFull()) {
+            abortSeal();
+        }
+        EvidenceRecord record = createRecord(request);
+        if (hold == null) {
+            return new SequencedRequest(record, null);
+        }
+        if (quiet.getQuietStartNs() == record.timeNs()) {
+            hold.countQuietRestart();
+        }
+        CompletableFuture<Boolean> isStored = new CompletableFuture<>();
+        hold.addRecord(() -> isStored.complete(true), () -> isStored.complete(false));
+        return new SequencedRequest(record, isStored);
     }
 
     synchronized Optional<String> findHarnessFailure() {
@@ -84,12 +125,16 @@ final class Sequencer {
     }
 
     synchronized long getAccruedQuietNs() {
-        // Canaries end at the commit. A sealed gateway must not keep the other agents of its run waiting.
-        return isCommitted() ? quietWindowNs : quiet.getAccruedNs(getTimeNs());
+        // Canaries end at the confirmation or the commit. This gateway must not then keep the other agents waiting.
+        return isObserving() ? quiet.getAccruedNs(getTimeNs()) : quietWindowNs;
+    }
+
+    synchronized boolean isObserving() {
+        return state == State.OPEN || state == State.PREPARED;
     }
 
     synchronized boolean prepareSeal() {
-        if (!isCommitted()) {
+        if (isObserving()) {
             state = State.PREPARED;
             preparedQuietStartNs = quiet.getQuietStartNs();
         }
@@ -97,15 +142,34 @@ final class Sequencer {
     }
 
     synchronized boolean isSealPrepared() {
-        if (preparedQuietStartNs != quiet.getQuietStartNs() || getAccruedQuietNs() < quietWindowNs) {
+        if (state == State.PREPARED
+                && (preparedQuietStartNs != quiet.getQuietStartNs() || getAccruedQuietNs() < quietWindowNs)) {
             abortSeal();
         }
         return state != State.OPEN;
     }
 
+    /** Ends the observation if the seal is still prepared, and passes the record of that to {@code queue}. */
+    synchronized void confirmSeal(Consumer<EvidenceRecord> queue) {
+        if (isSealPrepared() && isObserving()) {
+            state = State.CONFIRMED;
+            hold = new SealHold(createRecord(new SealConfirmed()));
+            queue.accept(hold.getConfirmation());
+        }
+    }
+
+    /** Returns whether the seal is committed, or is confirmed and holds no attempt. */
+    synchronized boolean isSealConfirmed() {
+        return isCommitted() || (hold != null && hold.isQuiet());
+    }
+
     synchronized void abortSeal() {
-        if (state == State.PREPARED) {
+        if (!isCommitted()) {
             state = State.OPEN;
+            if (hold != null) {
+                hold.storeRecords();
+                hold = null;
+            }
         }
     }
 
@@ -119,6 +183,9 @@ final class Sequencer {
     synchronized void commitSeal() {
         if (!isCommitted()) {
             state = State.COMMITTED;
+            if (hold != null) {
+                hold.discardRecords();
+            }
         }
     }
 
@@ -126,8 +193,18 @@ final class Sequencer {
         return state == State.COMMITTED || state == State.SEALED;
     }
 
+    private void queueEvent(EvidenceRecord record, Consumer<EvidenceRecord> queue) {
+        queue.accept(record);
+        if (harnessFailure == null && record.event() instanceof HarnessFailed failed) {
+            harnessFailure = failed.cause();
+        }
+    }
+
     private EvidenceRecord createRecord(Event event) {
-        long timeNs = getTimeNs();
+        return createRecord(event, getTimeNs());
+    }
+
+    private EvidenceRecord createRecord(Event event, long timeNs) {
         quiet.observeEvent(event, timeNs);
         if (event instanceof Attempt attempt && attempt.sender().isEngineHost()) {
             attemptCount++;

@@ -13,12 +13,14 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.protocol.Routes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewaySealTest extends GatewayFixture {
     @BeforeEach
@@ -112,6 +116,40 @@ class GatewaySealTest extends GatewayFixture {
         assertThat(gateway.commitSeal().join()).contains(seals);
         assertThat(gateway.forceSeal().join()).isEqualTo(seals).hasSize(2);
         assertThat(listRecords()).isEqualTo(sealedRecords);
+    }
+
+    @Test
+    void shouldAnswerGoneToAttemptBetweenConfirmationAndCommit() throws IOException {
+        RawClient client = sendAttemptAfterConfirmation();
+
+        assertThat(gateway.commitSeal().join()).isPresent();
+
+        assertThat(client.readResponse()).startsWith("HTTP/1.1 410");
+        List<EvidenceRecord> records = listGaplessRecords();
+        EvidenceRecord confirmation = records.get(records.size() - 2);
+        assertThat(confirmation.event()).isEqualTo(new SealConfirmed());
+        assertThat(records.getLast().event()).isEqualTo(new Sealed());
+        assertThat(records.getLast().timeNs()).isEqualTo(confirmation.timeNs());
+        assertThat(listEvents(Attempt.class))
+                .noneMatch(attempt -> attempt.sender().isEngineHost());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldStoreHeldAttemptUnlessSealIsCommitted(boolean isForced) throws IOException {
+        RawClient client = sendAttemptAfterConfirmation();
+
+        if (!isForced) {
+            gateway.abortSeal();
+            assertThat(client.readResponse()).startsWith(ACK);
+            assertThat(gateway.commitSeal().join()).isEmpty();
+        }
+        gateway.forceSeal().join();
+
+        assertThat(listGaplessRecords())
+                .filteredOn(record -> record.event() instanceof Attempt attempt
+                        && attempt.sender().isEngineHost())
+                .hasSize(1);
     }
 
     @Test
@@ -199,6 +237,28 @@ class GatewaySealTest extends GatewayFixture {
                 }
             }
         }
+    }
+
+    private RawClient sendAttemptAfterConfirmation() throws IOException {
+        RawClient client = openClient();
+        prepareSealAfterQuiet();
+        await().until(() ->
+                gateway.prepareSeal().join() && gateway.confirmSeal().join());
+        assertThat(listGaplessRecords().getLast().event()).isEqualTo(new SealConfirmed());
+        client.sendBytes(formatAttempt("late"));
+        assertThat(gateway.confirmSeal().join()).as("with a held attempt").isFalse();
+        assertThat(client.hasResponse()).isFalse();
+        return client;
+    }
+
+    private List<EvidenceRecord> listGaplessRecords() {
+        List<EvidenceRecord> records = listRecords().stream()
+                .sorted(Comparator.comparing(EvidenceRecord::id))
+                .toList();
+        assertThat(records)
+                .extracting(record -> record.id().sequence())
+                .isEqualTo(LongStream.range(0, records.size()).boxed().toList());
+        return records;
     }
 
     private void prepareSealAfterQuiet() {

@@ -10,6 +10,8 @@ import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
@@ -18,6 +20,9 @@ import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.evidence.event.RunEvent.LatencySample;
+import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Precondition;
@@ -219,6 +224,37 @@ class DroppedAgentTest {
         repeatOnSurvivor();
 
         assertThat(judgeOutcome()).isEqualTo(expected);
+    }
+
+    /** The agent is not dropped. A record after its confirmation shows that it went on to acknowledge attempts. */
+    @ParameterizedTest
+    @CsvSource({"false, false, PASS", "true, false, FAIL", "false, true, RUNNER_BLOCKED"})
+    void shouldJudgeAgentWhoseRecordsEndWithItsConfirmation(boolean hasRepeat, boolean isAborted, Outcome expected) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell);
+        if (hasRepeat) {
+            lostCell.sendEffect(B, "second");
+        }
+        lostCell.endExperiment();
+        for (int number = 0; number < 3; number++) {
+            int step = history.plan.getFirstCanaryStep() + 6 + number;
+            Attempt first = new PassingRun(history).createAttempt(step, Sender.CANARY, "first");
+            Attempt second = new PassingRun(history).createAttempt(step, Sender.CANARY, "second");
+            history.addEvents(
+                    History.SEAL_MS - 5000 + 2000L * number,
+                    LOST_AGENT,
+                    first,
+                    first,
+                    second,
+                    new CanaryPlanted(step, number % 2, 2, 3));
+        }
+        history.addEvents(History.SEAL_MS, LOST_AGENT, new SealConfirmed());
+        if (isAborted) {
+            history.addEvents(History.SEAL_MS + 1, LOST_AGENT, new LatencySample(0, 0, 0, 0));
+        }
+
+        Verdict verdict = history.judgeRun();
+        assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(expected);
     }
 
     private void repeatOnSurvivor() {

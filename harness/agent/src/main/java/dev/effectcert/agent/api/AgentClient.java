@@ -44,7 +44,10 @@ public interface AgentClient {
     /** Drains the gateway's sockets. Returns whether the quiet window has accrued; if not, nothing is prepared. */
     boolean prepareSeal();
 
-    /** Returns whether the seal is prepared and no attempt has arrived since. */
+    /**
+     * Returns whether the seal is prepared and no attempt has arrived since. Any agent but agent 0 then holds its requests until
+     * {@link #abortSeal} or {@link #commitSeal}.
+     */
     boolean confirmSeal();
 
     void abortSeal();

@@ -65,6 +65,12 @@ public sealed interface RunEvent extends Event {
     /** Quiet had not come by the drain deadline. Recorded before the hosts are stopped. */
     record DrainDeadlinePassed() implements RunEvent {}
 
+    /**
+     * The quiet window is complete, and the agent stores nothing more until agent 0 has decided on the seal. Any later record
+     * but {@link Sealed} shows that the seal was aborted.
+     */
+    record SealConfirmed() implements RunEvent {}
+
     /** The agent's last record, which has its highest sequence. Later requests get 410. */
     record Sealed() implements RunEvent {}
 }

@@ -70,7 +70,12 @@ record EvidenceCompleteChecker(RunHistory history, ControlCounter controls) impl
     private boolean isFenceOfDroppedAgent(String defect) {
         return defect.endsWith(EvidenceSource.UNCLOSED_STREAM_DEFECT)
                 && history.run().listStreams().stream()
-                        .anyMatch(stream -> defect.startsWith(stream + ":") && history.isDropped(stream.agent()));
+                        .anyMatch(stream -> defect.startsWith(stream + ":")
+                                && (history.isDropped(stream.agent()) || endsWithConfirmation(stream.agent())));
+    }
+
+    private boolean endsWithConfirmation(int agent) {
+        return ConfirmedSeals.findFinalConfirmation(history, agent).isPresent();
     }
 
     private void checkSequences(int agent, Consumer<Finding> findings) {
@@ -85,7 +90,8 @@ record EvidenceCompleteChecker(RunHistory history, ControlCounter controls) impl
         List<RecordId> seals = history.log().listEvents(Sealed.class, agent).stream()
                 .map(Recorded::id)
                 .toList();
-        if (!seals.equals(List.of(new RecordId(agent, sequences.length() - 1L)))) {
+        if (!seals.equals(List.of(new RecordId(agent, sequences.length() - 1L)))
+                && !(seals.isEmpty() && endsWithConfirmation(agent))) {
             findings.accept(new Finding(
                     Reason.RECORDS_MISSING,
                     null,

@@ -44,7 +44,8 @@ record QuietWindow(RunHistory history) {
                     deadline.id()));
         }
         for (int agent = 0; agent < history.run().agentCount(); agent++) {
-            List<Recorded<Sealed>> seals = history.log().listEvents(Sealed.class, agent);
+            List<Recorded<?>> seals = new ArrayList<>(history.log().listEvents(Sealed.class, agent));
+            ConfirmedSeals.findFinalConfirmation(history, agent).ifPresent(seals::add);
             Optional<String> problem = seals.isEmpty()
                     ? Optional.of("it was never sealed")
                     : findProblem(seals.getFirst(), deadlines.isEmpty());
@@ -84,7 +85,7 @@ record QuietWindow(RunHistory history) {
                                 outage.agent() == agent && outage.period().overlapsRange(overdue));
     }
 
-    private Optional<String> findProblem(Recorded<Sealed> seal, boolean requiresHosts) {
+    private Optional<String> findProblem(Recorded<?> seal, boolean requiresHosts) {
         int agent = seal.getAgent();
         TimeRange window =
                 new TimeRange(seal.timeNs() - history.plan().getQuietWindow().toNanos(), seal.timeNs());
