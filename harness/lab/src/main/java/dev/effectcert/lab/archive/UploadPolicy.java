@@ -26,10 +26,22 @@ import java.util.stream.Stream;
  * files} other than ".", and the paths in its commands. The search for credentials only backs that up.
  */
 public final class UploadPolicy {
-    private static final Pattern CREDENTIAL_FILE_NAME =
-            Pattern.compile("(?i).*\\.(env|p12|pfx|tfstate|tfvars)|(credentials|secrets?)(\\.(json|ya?ml|toml|ini))?");
-    private static final Pattern PRIVATE_KEY =
-            Pattern.compile("-----BEGIN [A-Z ]{0,20}PRIVATE KEY-----(\\s|\\\\[rn]){1,20}[\\w+/-]{9}");
+    private static final Pattern CREDENTIAL_FILE_NAME = Pattern.compile(
+            "(?i).*\\.(env(\\.(local|prod|production|staging))?|p12|pfx|kdbx|keytab|keystore|tfstate(\\.backup)?|tfvars(\\.json)?)"
+                    + "|(credentials|secrets?)(([._-](local|prod|production|staging))?\\.(json|ya?ml|toml|ini|properties|txt|csv))?"
+                    + "|keystore\\.jks|master\\.key|_?netrc|pgpass(\\.conf)?|client_secret.*\\.json");
+    /** Only formats that identify a real credential, because a test store's password belongs in a build. */
+    private static final Pattern CREDENTIAL_CONTENT = Pattern.compile(String.join(
+            "|",
+            "-----BEGIN [A-Z ]{0,20}PRIVATE KEY( BLOCK)?-----(\\s|\\\\[rn]){1,80}([\\w+/-]{9}|Version:|Comment:)",
+            "\\APuTTY-User-Key-File-",
+            "(client-key-data|tls\\.key)\"?: \"?LS0tLS1CRUdJT",
+            "_authToken=[\\w-]{20}",
+            "\"auths\"\\s*+:[^}]{0,200}\"auth\"\\s*+:\\s*+\"\\w",
+            // The tokens of AWS, GitHub, GitLab, npm, PyPI, Slack and Stripe.
+            "\\bAKIA(?!\\w{9}EXAMPLE)[A-Z2-7]{16}\\b",
+            "\\b(gh[pousr]|npm)_\\p{Alnum}{36}\\b",
+            "\\b(github_pat_|glpat-|pypi-AgE|xox[bp]-\\d|[sr]k_live_)[\\w-]{20}"));
     // A client file has about 1 KiB, and a private key up to 13 KiB.
     private static final long MAX_CREDENTIAL_BYTES = 64 << 10;
     private static final int CHUNK_BYTES = 1 << 20;
@@ -127,7 +139,7 @@ public final class UploadPolicy {
             return false;
         }
         String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-        return PRIVATE_KEY.matcher(content).find() || (content.contains("urls") && isClientFile(file));
+        return CREDENTIAL_CONTENT.matcher(content).find() || (content.contains("urls") && isClientFile(file));
     }
 
     private static boolean isClientFile(Path file) {

@@ -89,6 +89,14 @@ class BuildUploadTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             prod.env   | PASSWORD=secret
+            secrets.prod.properties | password=secret
+            terraform.tfstate.backup | {}
+            keystore.jks | binary
+            signing.asc | -----BEGIN PGP PRIVATE KEY BLOCK----- lQOYBGAAAAAA
+            kubeconfig | client-key-data: LS0tLS1CRUdJTiBSU0Eg
+            docker.json | {"auths": {"registry.example": {"auth": "dTpw"}}}
+            aws.ini    | aws_access_key_id = AKIAAAAAAAAAAAAAAAAA
+            deploy.sh  | TOKEN=glpat-aaaaaaaaaaaaaaaaaaaa
             deploy     | -----BEGIN OPENSSH PRIVATE KEY----- b3BlbnNzaC1rZXk
             other.yaml | {"urls": ["https://lab.example"], "token": "of-another-lab"}
             """)
