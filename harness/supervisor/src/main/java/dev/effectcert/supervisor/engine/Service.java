@@ -53,7 +53,7 @@ public final class Service extends Supervisor {
         } else {
             variables.put(ServiceScripts.VARIABLE, ServiceScripts.loadScript(builtIn));
             startCommand = ServiceScripts.createCommand(builtIn, "start", spec.listArguments());
-            readinessCommand = ServiceScripts.createCommand(builtIn, "check", List.of());
+            readinessCommand = ServiceScripts.createCommand(builtIn, "check", spec.listArguments());
         }
         variables.put(EnvironmentVariables.PORT, Integer.toString(getPort()));
         for (Service earlier : earlierServices) {

@@ -1,6 +1,6 @@
 # Runs Redis as an engine service. Arguments:
 #   start [OPTION]...   Further options of redis-server.
-#   check               The readiness command.
+#   check [OPTION]...   The readiness command, with the same options.
 set -euo pipefail
 
 if ! command -v redis-server >/dev/null; then
@@ -14,5 +14,14 @@ if [[ $1 == start ]]; then
   exec redis-server --bind 127.0.0.1 --port "$EFFECTCERT_PORT" --dir "$EFFECTCERT_DATA_DIRECTORY" --save "" "${@:2}" \
     --appendonly yes --appendfsync always --no-appendfsync-on-rewrite no
 fi
-# Redis accepts connections while it still loads its log.
-[[ $(redis-cli -h 127.0.0.1 -p "$EFFECTCERT_PORT" dbsize 2>&1) =~ ^[0-9]+$ ]]
+shopt -s nocasematch
+while (($#)); do
+  case $1 in
+    --requirepass) export REDISCLI_AUTH=${2:-} ;;
+    "--requirepass "*) export REDISCLI_AUTH=${1#* } ;;
+  esac
+  shift
+done
+# Redis accepts connections while it still loads its log. If an ACL or a file denies the command, any reply must suffice.
+ready_reply=$'(^|\n)([0-9]+$|NOAUTH|NOPERM|ERR unknown command)'
+[[ $(redis-cli -h 127.0.0.1 -p "$EFFECTCERT_PORT" dbsize 2>&1) =~ $ready_reply ]]

@@ -10,6 +10,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.manifest.BuiltInService;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.TaskScope;
@@ -22,8 +23,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SupervisorTest {
     private static final ServiceStarting STARTING = new ServiceStarting("store");
@@ -125,14 +129,37 @@ class SupervisorTest {
         assertThat(programs).contains(new ProgramStarted("program", Sha256.digestFile(program)));
     }
 
+    @Tag("adapters")
+    @ParameterizedTest
+    @ValueSource(strings = {"--requirepass,two words", "--RequirePass secret", "--user,default,on,>secret,+@all"})
+    void shouldFindARedisWithAPasswordReady(String arguments) {
+        createService(new ServiceSpec(
+                "store",
+                List.of(),
+                Map.of(),
+                List.of(),
+                false,
+                Duration.ofSeconds(20),
+                null,
+                BuiltInService.REDIS,
+                List.of(arguments.split(","))));
+
+        service.ensureRunning();
+
+        assertThat(recorder.events).containsExactly(STARTING, READY);
+    }
+
     private void requestExit() throws IOException {
         Files.createFile(directory.createDataDirectory("service-store").resolve("exit"));
     }
 
     private void createService(String script, List<String> readinessCommand, int startTimeoutSeconds) {
+        createService(createSpec("store", script, readinessCommand, startTimeoutSeconds));
+    }
+
+    private void createService(ServiceSpec spec) {
         directory = new RunDirectory(root.resolve("run"));
         launcher = new EngineLauncher(root, directory, Sandbox.UNCONFINED, 8);
-        ServiceSpec spec = createSpec("store", script, readinessCommand, startTimeoutSeconds);
         service = new Service("", spec, List.of(), launcher, tasks, recorder);
     }
 
