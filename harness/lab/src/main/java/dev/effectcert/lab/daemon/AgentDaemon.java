@@ -49,7 +49,11 @@ public final class AgentDaemon {
                 AgentServer server = new AgentServer(
                         vertx, credentials, node.address(), runs.getRunsDirectory(), isolation, node.maxCellsPerRun());
                 DiskMonitor disk =
-                        new DiskMonitor(directory, lab.config().limits().outageTimeout(), server::failRuns)) {
+                        new DiskMonitor(directory, lab.config().limits().outageTimeout(), cause -> {
+                            if (!isolation.reclaimDiskSpace(directory, NodeHealth.MIN_FREE_DISK_BYTES)) {
+                                server.failRuns(cause);
+                            }
+                        })) {
             runs.addRoutes(server.getServer());
             ReceiptDirectory.addRoutes(server.getServer(), directory);
             NodeEndpoints.addRoutes(

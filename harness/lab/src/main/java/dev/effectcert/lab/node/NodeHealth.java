@@ -17,7 +17,7 @@ public record NodeHealth(
         @Nullable AgentDetails agent) {
     public static final String PATH = "/health";
     static final String DISK_FULL = "disk-full";
-    static final long MIN_FREE_DISK_BYTES = 256 << 20;
+    public static final long MIN_FREE_DISK_BYTES = 256 << 20;
 
     /** {@code runIds} are the runs that have files on the agent. */
     public record AgentDetails(Capacity capacity, int coreCount, Set<String> runIds) {}

@@ -2,6 +2,7 @@ package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.config.FieldChecks;
+import dev.effectcert.supervisor.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the sandboxes of an agent. Immutable. */
 public final class Isolation {
-    public static final Isolation DISABLED = new Isolation(IsolationConfig.DISABLED, List.of(), 0);
+    /** What a leaking process can allocate between two measurements. */
+    private static final long RESERVED_MEMORY_MIB = 512;
+
+    private static final SharedResources MACHINE_RESOURCES = new SharedResources(Machine.CURRENT, RESERVED_MEMORY_MIB);
+
+    public static final Isolation DISABLED = new Isolation(IsolationConfig.DISABLED, List.of(), 0, MACHINE_RESOURCES);
     static final FieldChecks CONFIG_CHECKS = new FieldChecks("lab config");
 
     private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
@@ -36,6 +42,7 @@ public final class Isolation {
     private final IsolationConfig config;
     private final List<Path> readOnlyPaths;
     private final long machineThreads;
+    private final SharedResources resources;
 
     /** This machine cannot run a sandbox. */
     public static final class UnsupportedMachineException extends InvalidInputException {
@@ -44,7 +51,9 @@ public final class Isolation {
         }
     }
 
-    private Isolation(IsolationConfig config, List<Path> readOnlyPaths, long machineThreads) {
+    private Isolation(
+            IsolationConfig config, List<Path> readOnlyPaths, long machineThreads, SharedResources resources) {
+        this.resources = resources;
         this.machineThreads = machineThreads;
         this.config = config;
         this.readOnlyPaths = readOnlyPaths;
@@ -63,7 +72,7 @@ public final class Isolation {
         if (!settings.enablesSandbox()) {
             return DISABLED;
         }
-        Isolation isolation = createEnabled(settings);
+        Isolation isolation = createEnabled(settings, MACHINE_RESOURCES);
         isolation.requireHidden(dataDirectory);
         for (Path privatePath : privatePaths) {
             isolation.requireHidden(privatePath);
@@ -87,11 +96,19 @@ public final class Isolation {
         }
         return images.isEmpty()
                 ? Sandbox.UNCONFINED
-                : createEnabled(IsolationConfig.DEFAULT).openNamespaces(paths, images, hostCount);
+                : createEnabled(IsolationConfig.DEFAULT, MACHINE_RESOURCES).openNamespaces(paths, images, hostCount);
     }
 
-    private static Isolation createEnabled(IsolationConfig config) throws IOException {
-        return new Isolation(config, listReadOnlyPaths(config), readThreadLimit());
+    /**
+     * If the disk of {@code directory} has less than {@code minFreeBytes}, stops the run with the most data and deletes that
+     * data. Returns whether the other runs can therefore continue.
+     */
+    public boolean reclaimDiskSpace(Path directory, long minFreeBytes) {
+        return resources.reclaimDiskSpace(directory.toFile()::getUsableSpace, minFreeBytes);
+    }
+
+    static Isolation createEnabled(IsolationConfig config, SharedResources resources) throws IOException {
+        return new Isolation(config, listReadOnlyPaths(config), readThreadLimit(), resources);
     }
 
     private static List<Path> listReadOnlyPaths(IsolationConfig config) throws IOException {
@@ -135,7 +152,9 @@ public final class Isolation {
     }
 
     private NamespaceSandbox openNamespaces(SandboxPaths paths, List<String> images, int hostCount) throws IOException {
-        return new NamespaceSandbox(paths, readOnlyPaths, images, config.resolveLimits(hostCount, machineThreads));
+        KeyringFilter.installFilter();
+        return new NamespaceSandbox(
+                paths, readOnlyPaths, images, config.resolveLimits(hostCount, machineThreads), resources);
     }
 
     /** Returns the hard RLIMIT_NPROC, which an unprivileged process cannot raise. */

@@ -23,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A sandbox of Linux namespaces, which all processes of the run share. Thread-safe. */
@@ -37,6 +38,8 @@ final class NamespaceSandbox implements Sandbox {
     private static final int MAX_TRIAL_LOG_BYTES = 4096;
 
     private final ResourceLimits limits;
+    private final SandboxPaths paths;
+    private final SharedResources resources;
     private final Namespaces namespaces;
     private final NamespaceNetwork network;
     private final ImageRoots images;
@@ -44,9 +47,16 @@ final class NamespaceSandbox implements Sandbox {
     private final FutureTask<Boolean> preparation;
     private volatile Consumer<RuntimeException> failureHandler = _ -> {};
 
-    NamespaceSandbox(SandboxPaths paths, List<Path> readOnlyPaths, List<String> imageNames, ResourceLimits limits)
+    NamespaceSandbox(
+            SandboxPaths paths,
+            List<Path> readOnlyPaths,
+            List<String> imageNames,
+            ResourceLimits limits,
+            SharedResources resources)
             throws IOException {
         this.limits = limits;
+        this.paths = paths;
+        this.resources = resources;
         List<Mount> mounts = new ArrayList<>();
         // These come first, because any other path may lie below them. They are on disk, so that dataMib covers them.
         for (Path target : SandboxPaths.TEMPORARY_DIRECTORIES) {
@@ -163,7 +173,25 @@ final class NamespaceSandbox implements Sandbox {
     @Override
     public void startMonitor(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {
         this.failureHandler = failureHandler;
-        monitor.startPolling(limitHandler, failureHandler);
+        resources.addSandbox(this);
+        monitor.startPolling(limitHandler, failureHandler, resources::checkMemory);
+    }
+
+    ResourceMonitor getMonitor() {
+        return monitor;
+    }
+
+    /** Ends the run as a failure of the lab. */
+    void failRun(String cause) {
+        failureHandler.accept(new IllegalStateException(cause));
+        close();
+    }
+
+    /** Follows {@link #close}, so that no process can replace a directory with a link meanwhile. */
+    void deleteData() throws IOException {
+        for (Path directory : paths.listDataDirectories()) {
+            PathUtils.cleanDirectory(directory);
+        }
     }
 
     @Override
@@ -183,6 +211,7 @@ final class NamespaceSandbox implements Sandbox {
 
     @Override
     public void close() {
+        resources.removeSandbox(this);
         monitor.stopPolling();
         preparation.cancel(true);
         namespaces.close();

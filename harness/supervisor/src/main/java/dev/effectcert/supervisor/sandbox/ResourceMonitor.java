@@ -18,7 +18,7 @@ final class ResourceMonitor {
     private static final int THREAD_COUNT = 3;
 
     private final List<Gauge> gauges;
-    private final Map<String, Double> usageSharesByLimit = new ConcurrentHashMap<>();
+    private final Map<String, Long> usagesByLimit = new ConcurrentHashMap<>();
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
             THREAD_COUNT, Thread.ofPlatform().daemon().name("resource-monitor").factory());
 
@@ -46,10 +46,14 @@ final class ResourceMonitor {
                                 + DiskUsage.measureOpenFilesMib(processes.listDeletedFiles())));
     }
 
-    void startPolling(Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {
+    /** {@code measurementListener} runs after each measurement that is within its limit. */
+    void startPolling(
+            Consumer<LimitExceeded> limitHandler,
+            Consumer<RuntimeException> failureHandler,
+            Runnable measurementListener) {
         for (Gauge gauge : gauges) {
             var _ = executor.scheduleWithFixedDelay(
-                    () -> checkGauge(gauge, limitHandler, failureHandler),
+                    () -> checkGauge(gauge, limitHandler, failureHandler, measurementListener),
                     gauge.intervalMs(),
                     gauge.intervalMs(),
                     TimeUnit.MILLISECONDS);
@@ -61,18 +65,37 @@ final class ResourceMonitor {
     }
 
     double getUsageShare() {
-        return usageSharesByLimit.values().stream().reduce(0.0, Math::max);
+        return gauges.stream()
+                .mapToDouble(gauge -> (double) getUsage(gauge.limitName()) / gauge.limit())
+                .reduce(0, Math::max);
+    }
+
+    long getMemoryMib() {
+        return getUsage("memoryMib");
+    }
+
+    long getDataMib() {
+        return getUsage("dataMib");
+    }
+
+    private long getUsage(String limitName) {
+        return usagesByLimit.getOrDefault(limitName, 0L);
     }
 
     private void checkGauge(
-            Gauge gauge, Consumer<LimitExceeded> limitHandler, Consumer<RuntimeException> failureHandler) {
+            Gauge gauge,
+            Consumer<LimitExceeded> limitHandler,
+            Consumer<RuntimeException> failureHandler,
+            Runnable measurementListener) {
         try {
             long usage = gauge.usage().getAsLong();
-            usageSharesByLimit.put(gauge.limitName(), (double) usage / gauge.limit());
+            usagesByLimit.put(gauge.limitName(), usage);
             if (usage > gauge.limit()) {
                 limitHandler.accept(new LimitExceeded(
                         gauge.limitName(),
                         "the limit is %d, and the usage reached %d".formatted(gauge.limit(), usage)));
+            } else {
+                measurementListener.run();
             }
         } catch (RuntimeException e) {
             failureHandler.accept(e);

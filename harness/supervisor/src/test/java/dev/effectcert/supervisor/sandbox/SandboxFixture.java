@@ -36,15 +36,22 @@ abstract class SandboxFixture {
     void openSandbox(String configYaml, List<String> images, int hostCount) throws IOException {
         Path file = Files.writeString(root.resolve("config.yaml"), configYaml);
         IsolationConfig config = YamlFiles.bindTree("config", YamlFiles.readTree(file), IsolationConfig.class);
-        sandbox = Isolation.verifySupport(config, root, List.of())
-                .openSandbox(
-                        new SandboxPaths(
-                                createDirectory("build"),
-                                createDirectory("data"),
-                                createDirectory("logs"),
-                                createDirectory("scratch")),
-                        images,
-                        hostCount);
+        openSandbox(Isolation.verifySupport(config, root, List.of()), images, hostCount);
+    }
+
+    void openSandbox(Isolation isolation) throws IOException {
+        openSandbox(isolation, List.of(), 1);
+    }
+
+    private void openSandbox(Isolation isolation, List<String> images, int hostCount) throws IOException {
+        sandbox = isolation.openSandbox(
+                new SandboxPaths(
+                        createDirectory("build"),
+                        createDirectory("data"),
+                        createDirectory("logs"),
+                        createDirectory("scratch")),
+                images,
+                hostCount);
     }
 
     Path createDirectory(String name) throws IOException {

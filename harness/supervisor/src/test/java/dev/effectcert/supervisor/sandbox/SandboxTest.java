@@ -46,6 +46,16 @@ class SandboxTest extends SandboxFixture {
     }
 
     @Test
+    void shouldOfferNoKernelKeyring() throws Exception {
+        openSandbox("{}");
+        int keyctlCall = System.getProperty("os.arch").equals("aarch64") ? 219 : 250;
+
+        // KEYCTL_GET_KEYRING_ID of the session keyring, which the agent and all its runs would share.
+        assertThat(runScript("perl -e 'print syscall(%d, 0, -3, 0), \" $!\"'".formatted(keyctlCall)))
+                .isEqualTo("-1 Function not implemented");
+    }
+
+    @Test
     void shouldApplyTheEnvironmentOnlyToTheCommand() throws Exception {
         openSandbox("{}");
         ProcessGroup group = startScript("printf %s \"$TEXT\"; exec sleep 300");

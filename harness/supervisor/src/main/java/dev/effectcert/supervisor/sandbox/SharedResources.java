@@ -1,0 +1,79 @@
+package dev.effectcert.supervisor.sandbox;
+
+import dev.effectcert.supervisor.Machine;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops the run that uses most of the machine's memory or disk when that runs out, so that the other runs continue. The
+ * limits of the runs do not prevent this, because their sum may exceed the machine. Thread-safe.
+ */
+final class SharedResources {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedResources.class);
+    /** With less, a write of another run may have failed already. */
+    private static final long MIN_INTACT_DISK_BYTES = 32 << 20;
+
+    private final Machine machine;
+    private final long reservedMemoryMib;
+    private final Set<NamespaceSandbox> sandboxes = ConcurrentHashMap.newKeySet();
+
+    SharedResources(Machine machine, long reservedMemoryMib) {
+        this.machine = machine;
+        this.reservedMemoryMib = reservedMemoryMib;
+    }
+
+    void addSandbox(NamespaceSandbox sandbox) {
+        sandboxes.add(sandbox);
+    }
+
+    void removeSandbox(NamespaceSandbox sandbox) {
+        sandboxes.remove(sandbox);
+    }
+
+    /** The kernel would kill the largest process, which may belong to any run. */
+    synchronized void checkMemory() {
+        findHeaviest(ResourceMonitor::getMemoryMib, reservedMemoryMib).ifPresent(sandbox -> {
+            long availableMib = machine.measureAvailableBytes() >> 20;
+            if (availableMib < reservedMemoryMib) {
+                sandbox.failRun("the machine has %d MiB of memory available, and this run used the most, %d MiB"
+                        .formatted(availableMib, sandbox.getMonitor().getMemoryMib()));
+            }
+        });
+    }
+
+    /** Returns whether it has restored {@code minFreeBytes} before any other run can have lacked space. */
+    synchronized boolean reclaimDiskSpace(LongSupplier freeBytes, long minFreeBytes) {
+        long initialBytes = freeBytes.getAsLong();
+        NamespaceSandbox sandbox =
+                findHeaviest(ResourceMonitor::getDataMib, minFreeBytes >> 20).orElse(null);
+        if (sandbox == null || initialBytes >= minFreeBytes) {
+            return false;
+        }
+        sandbox.failRun("the disk has %d free bytes, and this run used the most, %d MiB"
+                .formatted(initialBytes, sandbox.getMonitor().getDataMib()));
+        if (Math.min(initialBytes, freeBytes.getAsLong()) < MIN_INTACT_DISK_BYTES) {
+            return false;
+        }
+        try {
+            sandbox.deleteData();
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the data of a stopped run", e);
+        }
+        return freeBytes.getAsLong() >= minFreeBytes;
+    }
+
+    /** Returns empty if only one run is active, or if the heaviest uses below {@code minUsageMib}, which would free too little. */
+    private Optional<NamespaceSandbox> findHeaviest(ToLongFunction<ResourceMonitor> usageMib, long minUsageMib) {
+        ToLongFunction<NamespaceSandbox> usage = sandbox -> usageMib.applyAsLong(sandbox.getMonitor());
+        return sandboxes.stream()
+                .max(Comparator.comparingLong(usage))
+                .filter(sandbox -> sandboxes.size() > 1 && usage.applyAsLong(sandbox) >= minUsageMib);
+    }
+}
