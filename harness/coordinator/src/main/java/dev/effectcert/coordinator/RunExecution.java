@@ -185,7 +185,8 @@ public final class RunExecution implements AutoCloseable {
                 ? Optional.empty()
                 : runLimited(
                         Task.REPORT,
-                        () -> RunOutput.renderReport(outputDirectory, evidence, verdict, key, files.getCommands()));
+                        () -> RunOutput.renderReport(
+                                outputDirectory, evidence, run.manifest(), verdict, key, files.getCommands()));
         return report.orElseGet(
                 () -> RunOutput.renderPlainReport(evidence.getRun(), verdict, key, files.getCommands()));
     }

@@ -1,12 +1,14 @@
 package dev.effectcert.evidence;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.secret.SecretPatterns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -95,11 +97,21 @@ public record RunDescription(
                 : Plan.createForReplay(seed, profile, manifest, replay);
     }
 
-    /** Returns a copy for publication, without the manifest's environment values, which may be passwords. */
+    /** Returns a copy for publication, without the manifest's environment values and the credentials in its commands. */
     public RunDescription redactEnvironment() {
         JsonNode tree = Json.MAPPER.valueToTree(this);
         for (JsonNode environment : tree.path("manifest").findValues("environment")) {
-            environment.properties().forEach(variable -> variable.setValue(TextNode.valueOf("(redacted)")));
+            environment.properties().forEach(variable -> variable.setValue(TextNode.valueOf(SecretPatterns.REDACTED)));
+        }
+        for (String key : List.of("command", "readinessCommand", "arguments")) {
+            for (JsonNode value : tree.path("manifest").findValues(key)) {
+                if (value instanceof ArrayNode command) {
+                    List<String> arguments = SecretPatterns.redactCommand(
+                            command.valueStream().map(JsonNode::asText).toList());
+                    command.removeAll();
+                    arguments.forEach(command::add);
+                }
+            }
         }
         return Json.MAPPER.convertValue(tree, RunDescription.class);
     }

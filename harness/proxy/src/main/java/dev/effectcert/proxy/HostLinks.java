@@ -1,8 +1,10 @@
 package dev.effectcert.proxy;
 
+import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.proxy.framing.DetectingFramer;
 import dev.effectcert.proxy.framing.Framer;
 import dev.effectcert.proxy.framing.MessageSplitter;
+import dev.effectcert.proxy.framing.ShapeRedactor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class HostLinks {
     private final EventLoop eventLoop;
     private final boolean hasClaimLink;
+    private final ShapeRedactor redactor;
     private final LoopbackSockets sockets;
     private final Queue<Future<?>> periodicTasks = new ConcurrentLinkedQueue<>();
 
@@ -48,6 +51,8 @@ public final class HostLinks {
         this.intercepted = intercepted;
         this.eventLoop = eventLoop;
         hasClaimLink = settings.hasClaimLink();
+        redactor = new ShapeRedactor(
+                ManifestSecrets.fromManifest(settings.manifest()).listCredentials());
         this.sockets = sockets;
     }
 
@@ -153,10 +158,13 @@ public final class HostLinks {
 
     Connection addConnection(SocketChannel client, LinkKind kind, LinkTarget target) {
         ConnectionObserver connectionObserver = observer.observeConnection(kind, target);
-        MessageSplitter splitter = intercepted == null || kind == LinkKind.INCOMING_PEER ? null : new MessageSplitter();
+        MessageSplitter splitter =
+                intercepted == null || kind == LinkKind.INCOMING_PEER ? null : new MessageSplitter(redactor);
         Connection connection = new Connection(
                 new LinkPolicy(kind),
-                kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(connectionObserver, splitter),
+                kind == LinkKind.INCOMING_PEER
+                        ? Framer.NONE
+                        : new DetectingFramer(redactor.wrapListener(connectionObserver), splitter),
                 connectionObserver);
         if (intercepted != null && splitter != null) {
             connection.interceptMessages(

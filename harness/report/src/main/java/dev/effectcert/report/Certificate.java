@@ -68,7 +68,7 @@ record Certificate(
         }
     }
 
-    /** Ignores {@code exclusions}, which are prose. Certificates before version 0.3.0 are not redacted. */
+    /** Ignores {@code exclusions}, which are prose. Earlier versions redacted less. */
     boolean matchesVerdict(Verdict verdict, RunDescription expectedRun) {
         return rulesVersion == verdict.rulesVersion()
                 && outcome == verdict.outcome()
@@ -76,7 +76,7 @@ record Certificate(
                 && Objects.equals(detectionPower, verdict.detectionPower())
                 && Objects.equals(labStalls, verdict.labStalls())
                 && Objects.equals(programs, verdict.programs())
-                && (expectedRun.equals(run) || expectedRun.redactEnvironment().equals(run));
+                && expectedRun.redactEnvironment().equals(run.redactEnvironment());
     }
 
     byte[] encodeJson() {

@@ -8,6 +8,7 @@ import dev.effectcert.evidence.stream.FileSync;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.html.HtmlReport;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Verdict;
@@ -38,15 +39,35 @@ public final class RunOutput {
     public static void writeFiles(Path outputDirectory, byte[] verdictJson, SigningKey key, RunCommands commands)
             throws IOException {
         Bundle evidence = Bundle.open(outputDirectory.resolve(EVIDENCE_DIRECTORY));
-        String html = renderReport(outputDirectory, evidence, Verdict.decodeJson(verdictJson), key, commands);
+        String html = renderReport(
+                outputDirectory,
+                evidence,
+                evidence.getRun().manifest(),
+                Verdict.decodeJson(verdictJson),
+                key,
+                commands);
         writeFiles(outputDirectory, evidence, verdictJson, key, html);
     }
 
-    /** Returns {@code report.html}. It reads the evidence again, so it can need as much memory as the judge. */
+    /**
+     * Returns {@code report.html}. It reads the evidence again, so it can need as much memory as the judge.
+     *
+     * @param manifest the unredacted one, whose secrets are removed from the quoted log lines
+     */
     public static String renderReport(
-            Path outputDirectory, Bundle evidence, Verdict verdict, SigningKey key, RunCommands commands) {
+            Path outputDirectory,
+            Bundle evidence,
+            Manifest manifest,
+            Verdict verdict,
+            SigningKey key,
+            RunCommands commands) {
         return HtmlReport.renderPublished(
-                verdict, evidence, outputDirectory, commands, createSignature(verdict, evidence.getRun(), key));
+                verdict,
+                evidence,
+                manifest,
+                outputDirectory,
+                commands,
+                createSignature(verdict, evidence.getRun(), key));
     }
 
     /** Returns a {@code report.html} that shows only what {@code verdict} holds. */

@@ -171,6 +171,24 @@ class RunOutputTest {
     }
 
     @Test
+    void shouldQuoteLogLinesWithoutSecrets() throws IOException {
+        Verdict verdict = SampleRun.writeEvidence(directory, 1, 0);
+        Files.writeString(
+                Files.createDirectory(directory.resolve("logs")).resolve("host-0.log"),
+                "sent first0 with " + SampleRun.SECRET + " to amqp://user:from-a-file@broker");
+
+        assertThat(RunOutput.renderReport(
+                        directory,
+                        RunOutput.openEvidence(directory),
+                        SampleRun.createManifest(),
+                        verdict,
+                        SampleRun.KEY,
+                        SampleRun.COMMANDS))
+                .contains("sent first0 with ${PASSWORD} to amqp://user:(redacted)@broker")
+                .doesNotContain(SampleRun.SECRET);
+    }
+
+    @Test
     void shouldStateDetectionPowerAndLimitsOfTracesInReportAndCertificate() throws IOException {
         ObjectNode verdict = Json.MAPPER.valueToTree(SampleRun.writeEvidence(directory, 1, 0));
         var shares = new Verdict.DetectionPower.Shares(0.875, 0.125, 0);

@@ -53,8 +53,18 @@ final class SampleRun {
                 .mapToObj(index ->
                         new EvidenceRecord(new RecordId(0, index), 1_000_000_000L + index * 1000L, events.get(index)))
                 .toList();
+        RunDescription run = new RunDescription(
+                "run", "test", "sha256:0", 1, createManifest(), Profiles.load(Profiles.QUICK), 1, 1, 2);
+        return Judge.judgeEvidence(BundleWriter.writeRecords(
+                        directory.resolve("evidence"),
+                        run,
+                        Map.of(new StreamId(0, 0, 0), records, new StreamId(0, 0, 1), records.subList(0, 1))))
+                .withTotalMs(12_345);
+    }
+
+    static Manifest createManifest() {
         Duration second = Duration.ofSeconds(1);
-        Manifest manifest = new Manifest(
+        return new Manifest(
                 MARKUP,
                 MARKUP,
                 Guarantee.EXACTLY_ONCE,
@@ -62,14 +72,13 @@ final class SampleRun {
                 List.of(),
                 new Timings(null, second, second, second, null),
                 new HostSpec(List.of(MARKUP), Map.of("DB_URL", "host-" + SECRET), 2, second),
-                List.of(new ServiceSpec("db", List.of("db"), Map.of("PASSWORD", SECRET), List.of(), false, second)));
-        RunDescription run =
-                new RunDescription("run", "test", "sha256:0", 1, manifest, Profiles.load(Profiles.QUICK), 1, 1, 2);
-        return Judge.judgeEvidence(BundleWriter.writeRecords(
-                        directory.resolve("evidence"),
-                        run,
-                        Map.of(new StreamId(0, 0, 0), records, new StreamId(0, 0, 1), records.subList(0, 1))))
-                .withTotalMs(12_345);
+                List.of(new ServiceSpec(
+                        "db",
+                        List.of("db", "--password", SECRET),
+                        Map.of("PASSWORD", SECRET),
+                        List.of(),
+                        false,
+                        second)));
     }
 
     static Verdict writeOutput(Path directory) throws IOException {

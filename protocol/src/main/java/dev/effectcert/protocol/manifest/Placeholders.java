@@ -19,6 +19,11 @@ public final class Placeholders {
                         variables.get(match.group(1)), () -> match.group() + " is not defined")));
     }
 
+    /** Returns the text before, between and after the placeholders. */
+    public static List<String> splitText(String text) {
+        return List.of(PLACEHOLDER.split(text, -1));
+    }
+
     static List<String> listNames(String text) {
         return PLACEHOLDER.matcher(text).results().map(match -> match.group(1)).toList();
     }

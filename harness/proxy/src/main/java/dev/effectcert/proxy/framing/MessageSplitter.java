@@ -9,7 +9,16 @@ import org.jspecify.annotations.Nullable;
 public final class MessageSplitter {
     private final Segmenter clientSegments = new Segmenter();
     private final Segmenter serverSegments = new Segmenter();
+    private final ShapeRedactor redactor;
     private int exchangeCount;
+
+    MessageSplitter() {
+        this(ShapeRedactor.NONE);
+    }
+
+    public MessageSplitter(ShapeRedactor redactor) {
+        this.redactor = redactor;
+    }
 
     public Segmenter getSegmenter(boolean fromClient) {
         return fromClient ? clientSegments : serverSegments;
@@ -17,7 +26,7 @@ public final class MessageSplitter {
 
     Exchange createExchange(Protocol protocol, String shape) {
         exchangeCount++;
-        return new Exchange(protocol, exchangeCount, exchangeCount, Shapes.limitLength(shape));
+        return new Exchange(protocol, exchangeCount, exchangeCount, Shapes.limitLength(redactor.redactShape(shape)));
     }
 
     void endRequest(int unreadBytes, Request request, Exchange exchange) {

@@ -9,6 +9,7 @@ public final class Request {
     private final UnaryOperator<String> shapeFunction;
     private final boolean isFramed;
     private volatile byte[] text;
+    private volatile ShapeRedactor redactor = ShapeRedactor.NONE;
     private @Nullable Exchange exchange;
 
     Request(UnaryOperator<String> shapeFunction, byte[] text) {
@@ -23,7 +24,8 @@ public final class Request {
 
     /** Returns the statement, command or route, without ids and numbers. Thread-safe. */
     public String computeShape() {
-        return Shapes.limitLength(shapeFunction.apply(new String(text, StandardCharsets.ISO_8859_1)));
+        return Shapes.limitLength(
+                redactor.redactShape(shapeFunction.apply(new String(text, StandardCharsets.ISO_8859_1))));
     }
 
     /** Returns whether the protocol requires a reply. Otherwise the client may not be waiting at all. */
@@ -39,6 +41,10 @@ public final class Request {
 
     void setExchange(Exchange exchange) {
         this.exchange = exchange;
+    }
+
+    void setRedactor(ShapeRedactor redactor) {
+        this.redactor = redactor;
     }
 
     byte[] getText() {

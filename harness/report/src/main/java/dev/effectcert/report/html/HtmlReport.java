@@ -4,6 +4,7 @@ import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.text.FindingHistory;
 import dev.effectcert.report.text.LogExcerpt;
 import dev.effectcert.report.text.RunCommands;
@@ -67,7 +68,12 @@ public record HtmlReport(
 
     /** Leaves out the diagrams and plots if they cannot be drawn, because the verdict is already published. */
     public static String renderPublished(
-            Verdict verdict, EvidenceSource evidence, Path outputDirectory, RunCommands commands, Signature signature) {
+            Verdict verdict,
+            EvidenceSource evidence,
+            Manifest manifest,
+            Path outputDirectory,
+            RunCommands commands,
+            Signature signature) {
         RunDescription run = evidence.getRun();
         try {
             RunCharts charts = new RunCharts(
@@ -79,8 +85,8 @@ public record HtmlReport(
             JudgedCells cells = ExperimentJudge.judgeCells(evidence);
             List<FindingView> views =
                     FindingHistory.loadHistories(evidence, cells.cells(), selectFindings(verdict)).stream()
-                            .map(history ->
-                                    FindingView.create(history, LogExcerpt.selectLines(outputDirectory, history)))
+                            .map(history -> FindingView.create(
+                                    history, LogExcerpt.selectLines(outputDirectory, history, manifest)))
                             .toList();
             return new HtmlReport(verdict, run, commands, createSections(verdict, views), cells, charts, signature)
                     .renderPage();

@@ -4,6 +4,8 @@ import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.verdict.text.Messages;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Selects the lines of the executors' logs that name a step or its workflow. Any other line could hold a secret. */
@@ -22,8 +25,19 @@ public final class LogExcerpt {
 
     private LogExcerpt() {}
 
-    /** Each line begins with the path of its log. */
+    /** Each line begins with the path of its log, and holds no secret of {@code manifest}. */
+    public static List<String> selectLines(Path outputDirectory, FindingHistory history, Manifest manifest) {
+        return selectLines(
+                outputDirectory, history, ManifestSecrets.fromManifest(manifest).createRedactor());
+    }
+
+    /** Selects the lines unredacted, for a reader who has the logs. */
     public static List<String> selectLines(Path outputDirectory, FindingHistory history) {
+        return selectLines(outputDirectory, history, UnaryOperator.identity());
+    }
+
+    private static List<String> selectLines(
+            Path outputDirectory, FindingHistory history, UnaryOperator<String> redactor) {
         List<String> ids = Stream.concat(
                         Stream.of(history.workflowId()),
                         history.events().stream().map(StepEvent::getEvent).flatMap(LogExcerpt::streamIds))
@@ -32,7 +46,7 @@ public final class LogExcerpt {
                 .toList();
         return history.listLogFiles().stream()
                 .flatMap(name -> searchFile(outputDirectory.resolve(name), ids).stream()
-                        .map(line -> name + ": " + Messages.abbreviateText(line)))
+                        .map(line -> name + ": " + Messages.abbreviateText(redactor.apply(line))))
                 .toList();
     }
 

@@ -3,6 +3,8 @@ package dev.effectcert.supervisor.engine;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.manifest.Placeholders;
+import dev.effectcert.protocol.secret.ManifestSecrets;
+import dev.effectcert.protocol.secret.SecretPatterns;
 import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
@@ -85,23 +87,27 @@ public final class EngineLauncher implements AutoCloseable {
 
     /** The message quotes the command before expansion, because an expanded one can hold the gateway token. */
     EngineStartException createStartException(EngineCommand command, String problem) {
-        String output = OutputExcerpt.selectLines(OutputExcerpt.redactValues(
-                        runDirectory.readOutputTail(command.processName()), listSecrets(command)))
+        String output = OutputExcerpt.selectLines(collectSecrets(command)
+                        .createRedactor()
+                        .apply(runDirectory.readOutputTail(command.processName())))
                 .replaceAll("[\\p{Cc}&&[^\n\t]]", "?");
         return new EngineStartException("%s %s\n  command: %s\n  last output:%s"
                 .formatted(
                         command.processName(),
                         problem,
-                        String.join(" ", command.command()),
+                        String.join(" ", SecretPatterns.redactCommand(command.command())),
                         output.isBlank() ? " none" : "\n" + output.indent(4).stripTrailing()));
     }
 
     /** The message becomes evidence, and any environment value may be a password. */
-    private Map<String, String> listSecrets(EngineCommand command) {
+    private ManifestSecrets collectSecrets(EngineCommand command) {
         Map<String, String> variables = createVariables(command);
-        Map<String, String> secrets = new HashMap<>();
-        command.environment().forEach((key, value) -> secrets.put(key, Placeholders.expandText(value, variables)));
-        secrets.put(EnvironmentVariables.GATEWAY_TOKEN, variables.getOrDefault(EnvironmentVariables.GATEWAY_TOKEN, ""));
+        ManifestSecrets secrets = new ManifestSecrets();
+        secrets.addCommand(command.command());
+        command.environment()
+                .forEach((key, value) -> secrets.addVariable(key, Placeholders.expandText(value, variables)));
+        secrets.addVariable(
+                EnvironmentVariables.GATEWAY_TOKEN, variables.getOrDefault(EnvironmentVariables.GATEWAY_TOKEN, ""));
         return secrets;
     }
 

@@ -2,7 +2,6 @@ package dev.effectcert.supervisor.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class OutputExcerptTest {
@@ -16,13 +15,5 @@ class OutputExcerptTest {
     @Test
     void shouldNotRepeatErrorAmongTheLastLines() {
         assertThat(OutputExcerpt.selectLines("starting\nKeyError: port\n")).isEqualTo("starting\nKeyError: port");
-    }
-
-    @Test
-    void shouldRedactAValueThatIsAttachedToAnOptionOrEscaped() {
-        Map<String, String> variables = Map.of("PASSWORD", "hunter\\2", "DEBUG", "1");
-
-        assertThat(OutputExcerpt.redactValues("-phunter\\2 'hunter\\\\2' 11 1", variables))
-                .isEqualTo("-p${PASSWORD} '${PASSWORD}' 11 ${DEBUG}");
     }
 }

@@ -1,0 +1,70 @@
+package dev.effectcert.protocol.secret;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ManifestSecretsTest {
+    private final ManifestSecrets secrets = new ManifestSecrets();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--requirepass|%s|--maxmemory|1gb",
+                "host|--auth-token=%s",
+                "java|-Dspring.datasource.password=%s|Host",
+                "host|redis://:%s@127.0.0.1:${EFFECTCERT_PORT}",
+                "host|jdbc:postgresql://db/engine?password=%s&ssl=false",
+                "redis-cli|-a|%s|ping",
+                "sh|-c|redis-cli -p 1 -a %s ping",
+                "sh|-c|PGPASSWORD='%s' exec host --license-key %s --port 1",
+                "curl|-H|Authorization: Bearer %s"
+            })
+    void shouldRedactCredentialsInACommandAndInOutput(String template) {
+        List<String> command = List.of(template.replace("%s", "hunter2").split("\\|"));
+        List<String> expected = List.of(template.replace("%s", "(redacted)").split("\\|"));
+        secrets.addCommand(command);
+
+        assertThat(SecretPatterns.redactCommand(command)).isEqualTo(expected);
+        assertThat(SecretPatterns.redactCommand(expected)).isEqualTo(expected);
+        assertThat(secrets.createRedactor().apply("sent hunter2")).isEqualTo("sent (redacted)");
+    }
+
+    @Test
+    void shouldKeepWhatIsNoCredential() {
+        List<String> command = List.of(
+                "--token",
+                "${EFFECTCERT_GATEWAY_TOKEN}",
+                "--no-password",
+                "--bypass",
+                "cache",
+                "--password-file=key",
+                "--fencing-token=false",
+                "postgres://engine@127.0.0.1:5432/engine");
+        String line = "stepToken=664df137 fencing token: 17";
+
+        assertThat(SecretPatterns.redactCommand(command)).isEqualTo(command);
+        assertThat(secrets.createRedactor().apply(line)).isEqualTo(line);
+    }
+
+    @Test
+    void shouldRedactAValueThatIsAttachedToAnOptionOrEscaped() {
+        secrets.addVariable("PASSWORD", "hunter\\2");
+        secrets.addVariable("DEBUG", "1");
+
+        assertThat(secrets.createRedactor().apply("-phunter\\2 'hunter\\\\2' hunter%5C2 11 1"))
+                .isEqualTo("-p${PASSWORD} '${PASSWORD}' ${PASSWORD} 11 ${DEBUG}");
+    }
+
+    @Test
+    void shouldRedactAnExpandedValueAndItsPassword() {
+        secrets.addVariable("URL", "pg://u:hunter2@db:${EFFECTCERT_PORT}/jobs");
+        secrets.addVariable("PORT", "${EFFECTCERT_PORT}");
+
+        assertThat(secrets.createRedactor().apply("pg://u:hunter2@db:5432/jobs refused hunter2"))
+                .isEqualTo("${URL} refused (redacted)");
+    }
+}
