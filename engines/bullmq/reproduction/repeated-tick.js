@@ -1,11 +1,12 @@
 // Shows BullMQ's repeated tick without effectcert. Exits 1 if a tick ran twice.
 // Usage: node repeated-tick.js REDIS_PORT [--control]
-import { Queue, Worker } from "bullmq";
-import { Redis } from "ioredis";
+
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { connect, createServer } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Queue, Worker } from "bullmq";
+import { Redis } from "ioredis";
 
 // Longer than the period, so that the first tick runs before the command is sent again.
 const RECONNECT_DELAY_MS = 1500;
