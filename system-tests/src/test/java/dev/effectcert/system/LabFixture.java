@@ -45,13 +45,14 @@ import java.util.stream.Stream;
 final class LabFixture implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(5);
     static final List<String> WITNESSES = List.of("witness-0", "witness-1", "witness-2");
+    static final List<String> SECOND_SHARD = List.of("witness-3", "witness-4", "witness-5");
     static final List<String> COORDINATORS = List.of("coordinator-0", "coordinator-1");
     static final String AGENT = "agent-0";
 
     final Path directory;
     final LabClient client;
     private final List<PortReservation> ports =
-            Stream.generate(PortReservation::reserve).limit(8).toList();
+            Stream.generate(PortReservation::reserve).limit(11).toList();
     private final Map<String, CommandProcess> nodes = new LinkedHashMap<>();
 
     private final Map<String, Integer> logOffsets = new HashMap<>();
@@ -98,6 +99,19 @@ final class LabFixture implements AutoCloseable {
                 .atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(20))
                 .until(condition);
+    }
+
+    /** Adds {@link #SECOND_SHARD} to the config. The caller starts its nodes. */
+    void addSecondShard() throws Exception {
+        StringBuilder shard = new StringBuilder("  - witnesses:\n");
+        for (String name : SECOND_SHARD) {
+            int port = ports.reversed().get(SECOND_SHARD.indexOf(name)).getPort();
+            shard.append(
+                    "      - {name: %s, address: \"127.0.0.1:%s\", dataDirectory: %s}\n".formatted(name, port, name));
+        }
+        Path config = directory.resolve("lab.yaml");
+        Files.writeString(config, Files.readString(config).replace("agents:", shard + "agents:"));
+        CommandProcess.runCommand(directory, "lab credentials --config lab.yaml", 0);
     }
 
     ClientConfig loadClientConfig(String team) {

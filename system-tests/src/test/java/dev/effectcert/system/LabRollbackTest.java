@@ -114,6 +114,7 @@ class LabRollbackTest {
             lab.killNode(LabFixture.AGENT);
             lab.startNode(LabFixture.AGENT);
             lab.startNode("coordinator-0");
+            lab.startNode("coordinator-1");
 
             LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).state() == RunState.FINISHED);
             Completion completion = lab.client.getRun(runId).completion();
@@ -140,15 +141,78 @@ class LabRollbackTest {
             restoreShard(lab);
             lab.startNode("coordinator-1");
 
-            LabFixture.waitUntil("the end of the judgment", () -> {
-                RunStatus run = lab.client.getRun(runId);
-                return run.completion() != null || String.valueOf(run.problem()).contains("needs receipts");
-            });
-            assertThat(lab.client.getRun(runId).completion()).isNull();
+            awaitRefusedPublication(lab, runId);
             lab.startNode(LabFixture.AGENT);
             LabFixture.waitUntil(
                     "detection of the rollback", () -> lab.client.getLab().problem() != null);
         }
+    }
+
+    @Test
+    void shouldSignNoSecondVerdictIfTheFirstWasSignedDuringAnOutage() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 10s")) {
+            lab.startNodes();
+            lab.killNode("coordinator-1");
+            String runId = lab.submitVariant("unmodified");
+            LabFixture.waitUntil(
+                    "stage hosts",
+                    () -> lab.getNode("coordinator-0").readStderr().contains("is in stage hosts"));
+            backUpShard(lab);
+            lab.killNode(LabFixture.AGENT);
+            LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).state() == RunState.FINISHED);
+
+            restoreShard(lab);
+            lab.startNode(LabFixture.AGENT);
+            lab.startNode("coordinator-1");
+            awaitRefusedPublication(lab, runId);
+
+            lab.startNode("coordinator-0");
+            LabFixture.waitUntil(
+                    "detection of the rollback", () -> lab.client.getLab().problem() != null);
+        }
+    }
+
+    @Test
+    void shouldReportTheEvidenceThatARestoreOfTheSecondShardLoses() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            lab.addSecondShard();
+            lab.startNodes();
+            for (String witness : LabFixture.SECOND_SHARD) {
+                lab.startNode(witness);
+            }
+            String runId = lab.submitVariant("unmodified");
+            // The backup has the beginning of each stream.
+            lab.awaitStage(runId, "races");
+            backUpShard(lab, LabFixture.SECOND_SHARD);
+            lab.client.cancelRun(runId);
+            lab.awaitRun(runId);
+            awaitReplication(lab);
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 0);
+
+            restoreShard(lab, LabFixture.SECOND_SHARD);
+            LabFixture.SECOND_SHARD.forEach(lab::awaitRecovery);
+
+            assertThat(CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 1)
+                            .readStdout())
+                    .containsPattern(runId + " +red +evidence");
+            LabFixture.waitUntil(
+                    "the alert",
+                    () -> lab.requestInternal(lab.client.getLab().coordinator(), "/metrics")
+                            .contains("effectcert_archives_under_replicated 1.0"));
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml --accept-loss", 0);
+            awaitReplication(lab);
+            assertThat(lab.client.getRun(runId).completion().warnings().getFirst())
+                    .contains("witness shard");
+            assertThatThrownBy(() -> lab.fetchVerifiedResults(runId)).hasMessageContaining("was lost");
+        }
+    }
+
+    private static void awaitRefusedPublication(LabFixture lab, String runId) throws Exception {
+        LabFixture.waitUntil("the end of the judgment", () -> {
+            RunStatus run = lab.client.getRun(runId);
+            return run.completion() != null || String.valueOf(run.problem()).contains("needs receipts");
+        });
+        assertThat(lab.client.getRun(runId).completion()).isNull();
     }
 
     private static void awaitReplication(LabFixture lab) throws Exception {
@@ -160,7 +224,11 @@ class LabRollbackTest {
     }
 
     private void backUpShard(LabFixture lab) throws Exception {
-        for (String witness : LabFixture.WITNESSES) {
+        backUpShard(lab, LabFixture.WITNESSES);
+    }
+
+    private void backUpShard(LabFixture lab, List<String> witnesses) throws Exception {
+        for (String witness : witnesses) {
             lab.signalNode("STOP", witness);
             PathUtils.copyDirectory(directory.resolve(witness), directory.resolve(witness + ".backup"));
             lab.signalNode("CONT", witness);
@@ -170,8 +238,12 @@ class LabRollbackTest {
     /** Leaves the coordinators stopped. */
     private void restoreShard(LabFixture lab) throws IOException {
         LabFixture.COORDINATORS.forEach(lab::killNode);
-        LabFixture.WITNESSES.forEach(lab::killNode);
-        for (String witness : LabFixture.WITNESSES) {
+        restoreShard(lab, LabFixture.WITNESSES);
+    }
+
+    private void restoreShard(LabFixture lab, List<String> witnesses) throws IOException {
+        witnesses.forEach(lab::killNode);
+        for (String witness : witnesses) {
             ScratchDirectory.deleteIfExists(directory.resolve(witness));
             Files.move(directory.resolve(witness + ".backup"), directory.resolve(witness));
             lab.startNode(witness);

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +21,8 @@ final class MemberStorage implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
     private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
     private static final int PROBE_BYTES = 1 << 20;
+    static final String TRUNCATED_PREFIX = "truncated-";
+    private static final Duration TRUNCATED_RETENTION = Duration.ofDays(30);
 
     private final Path directory;
     private final FileChannel lockFile;
@@ -34,6 +38,7 @@ final class MemberStorage implements AutoCloseable {
             lockFile.close();
             throw new IOException("another process holds its lock");
         }
+        deleteOldTruncatedCopies();
     }
 
     /** Throws if the disk is full or refuses writes, which is no reason to replace what it holds. */
@@ -96,6 +101,19 @@ final class MemberStorage implements AutoCloseable {
             FileSync.replaceFile(pendingCopy, copy);
         }
         return copy;
+    }
+
+    /** Each crash of a leader during a write leaves such a copy, so they would fill the disk. */
+    private void deleteOldTruncatedCopies() throws IOException {
+        try (DirectoryStream<Path> copies = Files.newDirectoryStream(directory, TRUNCATED_PREFIX + "*")) {
+            for (Path copy : copies) {
+                if (Files.getLastModifiedTime(copy)
+                        .toInstant()
+                        .isBefore(Instant.now().minus(TRUNCATED_RETENTION))) {
+                    FileUtils.deleteFully(copy);
+                }
+            }
+        }
     }
 
     @Override

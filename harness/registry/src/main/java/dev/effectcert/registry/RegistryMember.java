@@ -245,7 +245,8 @@ public final class RegistryMember implements AutoCloseable {
                     LOG.warn(
                             "registry member {} will truncate a write that is not known to be committed, and keeps a copy of its log in {}",
                             memberIndex,
-                            storage.copyRaftDirectory("truncated-" + lastEntry.getTerm() + "-" + lastEntry.getIndex()));
+                            storage.copyRaftDirectory(
+                                    MemberStorage.TRUNCATED_PREFIX + lastEntry.getTerm() + "-" + lastEntry.getIndex()));
                 }
                 started.getGuard()
                         .setPeerPositions(

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -35,6 +36,10 @@ public final class WitnessClient {
         this.vertx = vertx;
         this.credentials = credentials;
         this.topology = topology;
+    }
+
+    public int getShardCount() {
+        return topology.getShardCount();
     }
 
     /** Opens the only writer that the lane may ever have, confined to the event loop of {@code context}. */
@@ -95,6 +100,26 @@ public final class WitnessClient {
         return (chain, batchCount, sink) -> connections
                 .createClient(chain.getStream().shard(), timeout)
                 .extendStream(run.runId(), chain, batchCount, sink);
+    }
+
+    /**
+     * Returns whether each stream's shard exists, and holds its bytes up to the given count. Blocks.
+     *
+     * @throws IOException if that depends on a replica that does not respond
+     */
+    public boolean hasStreams(String runId, Map<StreamId, Long> byteCounts) throws IOException {
+        try (Connections connections = new Connections(vertx.getOrCreateContext())) {
+            for (Map.Entry<StreamId, Long> entry : byteCounts.entrySet()) {
+                int shard = entry.getKey().shard();
+                if (shard >= topology.getShardCount()
+                        || !connections
+                                .createClient(shard, Duration.ZERO)
+                                .hasStream(new StreamKey(runId, entry.getKey()), entry.getValue())) {
+                    return false;
+                }
+            }
+            return true;
+        }
     }
 
     /** Irreversibly deletes the run's streams from every shard. Blocks. */

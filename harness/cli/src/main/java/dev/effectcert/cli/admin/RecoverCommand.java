@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "recover",
-        description = "Lists what a rollback of the lab's registry has lost, and exits 1 if the lab is stopped for it.")
+        description = "Lists what a restore of the lab's disks has lost, and exits 1 if there is any such loss.")
 final class RecoverCommand extends ClientCommand {
     @Option(
             names = "--accept-loss",
@@ -46,6 +46,13 @@ final class RecoverCommand extends ClientCommand {
         if (acceptsLoss) {
             System.out.println("The lab continues. The status of each of these runs says what it has lost.");
             return ExitCodes.PASS;
+        }
+        if (lostWrites.getFirst().kind() == LostWrite.Kind.EVIDENCE) {
+            System.out.println("""
+                    A shard other than the first lacks evidence of these runs.
+                    If it was restored, put one of its newer disks back. If it was removed from the config, add it again.
+                    Otherwise repeat this command with --accept-loss.""");
+            return ExitCodes.FAIL;
         }
         System.out.println("""
                 The registry was rolled back, so the lab starts no run and signs no verdict.

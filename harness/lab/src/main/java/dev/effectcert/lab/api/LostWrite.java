@@ -5,7 +5,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fact about a run that another node remembers, and that the registry has lost in a rollback.
+ * A fact about a run that another node remembers, and that a shard has lost in a rollback.
  *
  * @param outcome present if the run was published
  */
@@ -16,7 +16,10 @@ public record LostWrite(
         QUEUED,
         CANCELLED,
         PUBLISHED,
-        PURGED;
+        FINISHED,
+        PURGED,
+        /** The streams of a shard other than the first. They have no receipt, and their loss does not stop the lab. */
+        EVIDENCE;
 
         public String getCode() {
             return name().toLowerCase(Locale.ROOT);

@@ -2,6 +2,7 @@ package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.lab.api.LabStatus;
+import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabLimits;
@@ -24,6 +25,7 @@ import java.util.List;
 /** Everything that a coordinator does while it holds one epoch. Thread-safe. */
 public final class ActiveLab implements AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration EVIDENCE_CHECK_INTERVAL = Duration.ofSeconds(30);
 
     private final String coordinatorName;
     private final LabContext lab;
@@ -32,6 +34,7 @@ public final class ActiveLab implements AutoCloseable {
     private final RunResults results;
     private final RunScheduler scheduler;
     private final ArchiveMaintenance archives;
+    private final EvidenceMonitor evidence;
     private final List<PeriodicTask> maintenanceTasks;
 
     ActiveLab(CoordinatorSetup setup, long epoch) {
@@ -74,7 +77,9 @@ public final class ActiveLab implements AutoCloseable {
         scheduler = new RunScheduler(lab);
         archives = new ArchiveMaintenance(
                 store, builds, setup.archives(), limits.buildRetention(), setup.scratchDirectory());
+        evidence = new EvidenceMonitor(session, setup.registry(), store, witness);
         maintenanceTasks = List.of(
+                new PeriodicTask("evidence-check", EVIDENCE_CHECK_INTERVAL, this::checkEvidence),
                 new PeriodicTask("archive-maintenance", MAINTENANCE_INTERVAL, this::maintainArchives),
                 new PeriodicTask("cache-eviction", MAINTENANCE_INTERVAL, results::evictArchives));
     }
@@ -93,6 +98,20 @@ public final class ActiveLab implements AutoCloseable {
 
     public RollbackDetector getRollbackDetector() {
         return lab.rollbacks();
+    }
+
+    /** Lists the registry's losses or, once it has none, those of the other shards. */
+    public List<LostWrite> listLostWrites() {
+        List<LostWrite> lostWrites = lab.rollbacks().listLostWrites();
+        checkEvidence();
+        return lostWrites.isEmpty() ? evidence.listLosses() : lostWrites;
+    }
+
+    /** Accepts and returns what {@link #listLostWrites} lists. */
+    public List<LostWrite> acceptLostWrites() {
+        List<LostWrite> lostWrites = lab.rollbacks().acceptRollback();
+        checkEvidence();
+        return lostWrites.isEmpty() ? evidence.acceptLosses() : lostWrites;
     }
 
     public TeamRuns getRuns(String team) {
@@ -118,7 +137,7 @@ public final class ActiveLab implements AutoCloseable {
     }
 
     public long countUnderReplicatedArchives() {
-        return archives.countUnderReplicatedArchives();
+        return archives.countUnderReplicatedArchives() + evidence.listLosses().size();
     }
 
     boolean isOpen() {
@@ -142,6 +161,13 @@ public final class ActiveLab implements AutoCloseable {
         maintenanceTasks.forEach(PeriodicTask::close);
         lab.nodes().close();
         lab.rollbacks().close();
+    }
+
+    private void checkEvidence() {
+        // A registry that was rolled back may have forgotten a purge.
+        if (lab.rollbacks().findProblem().isEmpty()) {
+            evidence.checkRuns();
+        }
     }
 
     private void maintainArchives() throws InterruptedException {

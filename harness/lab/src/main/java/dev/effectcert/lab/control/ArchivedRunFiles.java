@@ -16,6 +16,7 @@ import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
+import dev.effectcert.lab.queue.StreamSizes;
 import dev.effectcert.lab.receipt.ReceiptQuorum;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
@@ -88,12 +89,12 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
 
     @Override
     public void recordStart() throws IOException {
-        lab.rollbacks().recordStart(spec.runId(), this::mayRespond);
+        lab.rollbacks().recordStart(spec.runId(), this::mayRespond, createQuorum());
     }
 
     @Override
     public boolean hasStarted() throws IOException {
-        return lab.rollbacks().hasStarted(spec.runId(), this::mayRespond);
+        return lab.rollbacks().hasStarted(spec.runId(), this::mayRespond, createQuorum());
     }
 
     @Override
@@ -105,6 +106,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         }
         confirmReceipts();
         String digest = lab.bundles().storeBundle(evidence, outputDirectory);
+        StreamSizes.storeSizes(lab.session(), evidence);
         long byteCount = PathUtils.sizeOfDirectory(evidenceDirectory);
         lab.store().updateRun(spec.runId(), run -> run.withEvidence(new Archive(digest, byteCount)));
     }
@@ -164,10 +166,16 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     private void confirmReceipts() throws IOException {
-        new ReceiptQuorum(
-                        lab.config().listReceiptHolders(),
-                        LabConfig.listAddresses(lab.config().coordinators()))
-                .checkNodes(lab.rollbacks().confirmRun(spec.runId(), this::mayRespond), spec.queuedAt());
+        createQuorum().checkNodes(lab.rollbacks().confirmRun(spec.runId(), this::mayRespond), spec.queuedAt());
+    }
+
+    private ReceiptQuorum createQuorum() {
+        return new ReceiptQuorum(
+                LabConfig.listAddresses(lab.config().coordinators()),
+                () -> lab.rollbacks()
+                        .listStartTimes(lab.config().listRegistryMembers().stream()
+                                .filter(this::mayRespond)
+                                .toList()));
     }
 
     /** A node that is down must not delay every run, but the run's own agents may have returned since their last poll. */

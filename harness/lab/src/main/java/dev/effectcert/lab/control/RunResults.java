@@ -44,7 +44,16 @@ public final class RunResults {
         }
         String digest = run.archives().getEvidenceArchiveDigest();
         return cache.loadArchive(digest, (archive, workDirectory) -> {
-            lab.bundles().restoreBundle(digest, workDirectory);
+            try {
+                lab.bundles().restoreBundle(digest, workDirectory);
+            } catch (IOException | HttpStatusException e) {
+                // It is tried first, because a newer disk may have turned up since.
+                if (EvidenceMonitor.isLossAccepted(run)) {
+                    throw new HttpStatusException(
+                            410, "the evidence of run " + run.getId() + " was lost: " + e.getMessage());
+                }
+                throw e;
+            }
             ZipWriter.writeDirectory(workDirectory, _ -> true, archive);
         });
     }

@@ -85,10 +85,13 @@ public final class BuildStore {
         return runs.addRun(spec);
     }
 
-    /** Expires the builds that were last uploaded before {@code threshold}, and that no queued or running run needs. */
+    /** Expires the builds that no run has needed, and no team has uploaded, since {@code threshold}. */
     public synchronized void expireBuilds(Instant threshold) {
-        Set<String> neededDigests =
-                runs.listUnfinishedRuns().map(run -> run.spec().archiveDigest()).collect(Collectors.toSet());
+        Set<String> neededDigests = Stream.concat(
+                        runs.listUnfinishedRuns(),
+                        runs.listRuns().filter(run -> !getLastUse(run).isBefore(threshold)))
+                .map(run -> run.spec().archiveDigest())
+                .collect(Collectors.toSet());
         for (BuildRecord build : unexpiredRecords.values()) {
             if (build.uploadedAt().isBefore(threshold) && !neededDigests.contains(build.archiveDigest())) {
                 writeRecord(build.withState(State.EXPIRED));
@@ -111,6 +114,12 @@ public final class BuildStore {
     public Map<String, Long> sumBytesByTeam() {
         return unexpiredRecords.values().stream()
                 .collect(Collectors.toMap(BuildRecord::team, BuildRecord::byteCount, Long::sum));
+    }
+
+    private static Instant getLastUse(RunRecord run) {
+        return run.completion() == null
+                ? run.spec().queuedAt()
+                : run.completion().finishedAt();
     }
 
     private Stream<BuildRecord> listStoredRecords() {

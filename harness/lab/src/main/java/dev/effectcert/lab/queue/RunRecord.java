@@ -124,6 +124,33 @@ public record RunRecord(
                 spec, allocation, cancelRequested, archives.withReports(reports), newCompletion, rejection, rolledBack);
     }
 
+    /** Has no effect on a run without a verdict. */
+    public RunRecord withWarning(String warning) {
+        return completion == null
+                ? this
+                : new RunRecord(
+                        spec,
+                        allocation,
+                        cancelRequested,
+                        archives,
+                        completion.withWarning(warning),
+                        rejection,
+                        rolledBack);
+    }
+
+    /** Adds {@code warning}, and finishes a published run without its reports. */
+    public RunRecord withLostFiles(String warning) {
+        return new RunRecord(
+                        spec,
+                        allocation,
+                        cancelRequested,
+                        archives,
+                        completion,
+                        rejection,
+                        rolledBack || getState() == RunState.PUBLISHED)
+                .withWarning(warning);
+    }
+
     public RunRecord withPurgedEvidence() {
         return withArchives(archives.withPurgedEvidence());
     }

@@ -27,7 +27,9 @@ record Receipt(Kind kind, RunRecord run) {
                     case QUEUED -> true;
                     case CANCELLED -> run.cancelRequested();
                     case PUBLISHED -> run.completion() != null;
+                    case FINISHED -> run.getState() == RunState.FINISHED;
                     case PURGED -> run.archives().evidencePurged();
+                    case EVIDENCE -> false;
                 })
                 .map(kind -> new Receipt(kind, run));
     }
@@ -85,7 +87,8 @@ record Receipt(Kind kind, RunRecord run) {
                         base.completion(),
                         base.rejection(),
                         base.rolledBack());
-            case PUBLISHED ->
+            // The signed report may quote the lost logs, so writing the files again could give a second certificate.
+            case PUBLISHED, FINISHED ->
                 new RunRecord(
                         base.spec(),
                         run.allocation(),
@@ -95,7 +98,9 @@ record Receipt(Kind kind, RunRecord run) {
                         restoreCompletion(base, rerunId),
                         null,
                         true);
+
             case PURGED -> base.withPurgedEvidence();
+            case EVIDENCE -> throw new IllegalStateException("kind " + kind + " has no receipt");
         };
     }
 

@@ -8,6 +8,7 @@ import dev.effectcert.transport.JsonServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,9 +42,12 @@ public final class ReceiptDirectory {
     static final Endpoint<String, Boolean> HAS_START =
             new Endpoint<>("/receipts/v1/has-start", String.class, Boolean.class);
 
+    /** The time since this process started, within which its disk cannot have been restored. */
+    static final Endpoint<Empty, Long> GET_UPTIME_MS = new Endpoint<>("/receipts/v1/uptime", Empty.class, Long.class);
+
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptDirectory.class);
     private static final Pattern NAME =
-            Pattern.compile("[A-Za-z0-9-]+[.](queued|cancelled|purged|published[.][a-z_]+[.][a-z0-9:]*)");
+            Pattern.compile("[A-Za-z0-9-]+[.](queued|cancelled|finished|purged|published[.][a-z_]+[.][a-z0-9:]*)");
 
     private static final Pattern START_NAME = Pattern.compile("[A-Za-z0-9-]+[.]started");
 
@@ -63,6 +67,7 @@ public final class ReceiptDirectory {
                         .toArray(Receipt.Encoded[]::new));
         server.addRoute(STORE_RECEIPTS, batch -> Uncheck.apply(receipts::storeReceipts, batch));
         server.addRoute(STORE_START, runId -> Uncheck.apply(receipts::storeStart, runId));
+        server.addRoute(GET_UPTIME_MS, _ -> ManagementFactory.getRuntimeMXBean().getUptime());
         server.addRoute(HAS_START, runId -> Files.exists(receipts.getStartFile(runId)));
     }
 

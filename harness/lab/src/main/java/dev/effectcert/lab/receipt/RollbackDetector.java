@@ -6,11 +6,13 @@ import dev.effectcert.lab.queue.RegistrySession;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.transport.Address;
+import dev.effectcert.transport.Empty;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.NoResponseException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -99,22 +102,33 @@ public final class RollbackDetector implements AutoCloseable {
     }
 
     /** Records that the run's engine is about to start, on the nodes that {@code nodeFilter} accepts. */
-    public void recordStart(String runId, Predicate<Address> nodeFilter) throws IOException {
+    public void recordStart(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
         callForStart(
                 runId,
                 nodeFilter,
+                quorum,
                 node -> client.callEndpoint(node, ReceiptDirectory.STORE_START, runId, CALL_TIMEOUT));
     }
 
     /** True if a node remembers a {@link #recordStart}, which a registry that was rolled back may not. */
-    public boolean hasStarted(String runId, Predicate<Address> nodeFilter) throws IOException {
+    public boolean hasStarted(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
         AtomicBoolean hasStarted = new AtomicBoolean();
-        callForStart(runId, nodeFilter, node -> {
+        callForStart(runId, nodeFilter, quorum, node -> {
             if (client.callEndpoint(node, ReceiptDirectory.HAS_START, runId, CALL_TIMEOUT)) {
                 hasStarted.set(true);
             }
         });
         return hasStarted.get();
+    }
+
+    /** Returns, on this machine's clock, when each of {@code targets} that responds was started. */
+    public List<Instant> listStartTimes(List<Address> targets) {
+        List<Instant> startTimes = new CopyOnWriteArrayList<>();
+        callNodes(targets, node -> {
+            long uptimeMs = client.callEndpoint(node, ReceiptDirectory.GET_UPTIME_MS, Empty.INSTANCE, CALL_TIMEOUT);
+            startTimes.add(Instant.now().minusMillis(uptimeMs));
+        });
+        return startTimes;
     }
 
     public List<LostWrite> listLostWrites() {
@@ -128,7 +142,12 @@ public final class RollbackDetector implements AutoCloseable {
                     "no node supplied an intact copy of the receipts " + unreadNames
                             + "; start every node, or else delete those files from receipts/ and restart the coordinators");
         }
-        return sortLostReceipts().map(Receipt::describeLoss).toList();
+        // A lost publication implies the loss of the run's files.
+        return sortLostReceipts()
+                .filter(receipt -> receipt.kind() != LostWrite.Kind.FINISHED
+                        || !lostNames.contains(new Receipt(LostWrite.Kind.PUBLISHED, receipt.run()).getName()))
+                .map(Receipt::describeLoss)
+                .toList();
     }
 
     /** Writes the lost facts to the registry, returns them, and ends the epoch if there were any. Safe to repeat. */
@@ -163,10 +182,11 @@ public final class RollbackDetector implements AutoCloseable {
         client.close();
     }
 
-    private void callForStart(String runId, Predicate<Address> nodeFilter, Consumer<Address> call) throws IOException {
-        if (callNodes(nodes.stream().filter(nodeFilter).toList(), call).isEmpty()) {
-            throw new IOException("no node outside the registry responded about the start of run " + runId);
-        }
+    private void callForStart(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum, Consumer<Address> call)
+            throws IOException {
+        quorum.checkNodes(
+                callNodes(nodes.stream().filter(nodeFilter).toList(), call),
+                store.getRun(runId).spec().queuedAt());
     }
 
     /** Returns the nodes for which {@code call} succeeded. */

@@ -7,9 +7,9 @@ import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabLimits;
+import dev.effectcert.lab.control.ActiveLab;
 import dev.effectcert.lab.control.BuildService;
 import dev.effectcert.lab.node.HttpCall;
-import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.YamlFiles;
 import dev.effectcert.transport.HttpStatusException;
@@ -44,11 +44,11 @@ final class ApiRoutes {
     static void addRoutes(ApiServer server, LabLimits limits) {
         server.addJsonRoute(HttpMethod.GET, "/lab", call -> call.lab().getStatus(call.team()));
         server.addJsonRoute(
-                HttpMethod.GET, "/rollback", call -> getRollbackDetector(call).listLostWrites());
+                HttpMethod.GET, "/rollback", call -> getLabForRecovery(call).listLostWrites());
         server.addJsonRoute(
                 HttpMethod.POST,
                 "/rollback/accept",
-                call -> getRollbackDetector(call).acceptRollback());
+                call -> getLabForRecovery(call).acceptLostWrites());
         server.addTransferRoute(
                 HttpMethod.POST,
                 "/builds",
@@ -141,9 +141,9 @@ final class ApiRoutes {
                                 .sendFile(file, CONTENT_TYPES.getOrDefault(path, "text/plain; charset=utf-8")));
     }
 
-    private static RollbackDetector getRollbackDetector(ApiCall call) {
+    private static ActiveLab getLabForRecovery(ApiCall call) {
         requireAdmin(call, "recover the lab");
-        return call.lab().getRollbackDetector();
+        return call.lab();
     }
 
     private static void requireAdmin(ApiCall call, String action) {

@@ -6,6 +6,7 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
+import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.witness.WitnessClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,6 +63,12 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
     }
 
     private void restoreStreams(Bundle bundle, Path exportDirectory) throws IOException {
+        if (bundle.getRun().shardCount() > witness.getShardCount()) {
+            throw new HttpStatusException(
+                    409,
+                    "run %s has evidence on %s shards, but the lab's config has only %s; its operator must put the others back"
+                            .formatted(bundle.getRun().runId(), bundle.getRun().shardCount(), witness.getShardCount()));
+        }
         List<StreamSeal> seals = bundle.listCompleteSeals();
         Bundle export = witness.exportBundle(bundle.getRun(), seals, exportDirectory, timeout);
         List<StreamSeal> exportedSeals = export.listCompleteSeals();

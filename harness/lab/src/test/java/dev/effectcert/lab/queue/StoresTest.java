@@ -19,6 +19,7 @@ import dev.effectcert.protocol.Sha256;
 import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.verdict.Outcome;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +151,23 @@ class StoresTest extends RegistryFixture {
                 .hasMessageContaining("expired");
         assertThat(storeBuild("red", "build", 20).archiveDigest()).isNotEqualTo(build.archiveDigest());
         assertThat(builds.confirmExpiry(build.archiveDigest())).isTrue();
+    }
+
+    @Test
+    void shouldCountTheRetentionOfABuildFromItsLastUse() {
+        startRun("run", storeBuild("red", "build", 20));
+        Instant finishedAt = Instant.now().plus(Duration.ofDays(2));
+        runs.updateRun(
+                "run",
+                run -> run.withCompletion(
+                        new RunArchives.Archive("reports", 1),
+                        new Completion(finishedAt, Outcome.PASS, false, "", "", null, null, List.of())));
+
+        builds.expireBuilds(finishedAt.minusSeconds(1));
+        assertThat(builds.findBuild("red", "build")).isPresent();
+
+        builds.expireBuilds(finishedAt.plusSeconds(1));
+        assertThat(builds.findBuild("red", "build")).isEmpty();
     }
 
     @Test

@@ -1,8 +1,6 @@
 package dev.effectcert.lab.receipt;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.transport.Address;
 import java.io.IOException;
@@ -17,46 +15,52 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReceiptQuorumTest {
+    private static final Instant QUEUED_AT = Instant.ofEpochSecond(100);
+
     @ParameterizedTest
     @CsvSource({"1, 1", "5, 1", "1, 2", "2, 2", "5, 2", "1, 3", "4, 3"})
-    void shouldHaveNoDisjointQuorumsAndSurviveTheLossOfOneNode(int agentCount, int coordinatorCount) {
+    void shouldAskAHolderOfEveryEarlierReceiptAfterARestore(int agentCount, int coordinatorCount) {
         List<Address> holders = IntStream.rangeClosed(1, agentCount + coordinatorCount)
                 .mapToObj(Address::ofLoopback)
                 .toList();
-        ReceiptQuorum quorum = new ReceiptQuorum(holders, holders.subList(agentCount, holders.size()));
-
-        List<Set<Address>> quorums = IntStream.range(0, 1 << holders.size())
+        List<Address> coordinators = holders.subList(agentCount, holders.size());
+        List<Set<Address>> nodeSets = IntStream.range(0, 1 << holders.size())
                 .mapToObj(mask -> holders.stream()
                         .filter(node -> (mask >> holders.indexOf(node) & 1) == 1)
                         .collect(Collectors.toSet()))
-                .filter(nodes -> isAccepted(quorum, nodes))
                 .toList();
 
-        assertThat(quorums)
-                .allMatch(first -> quorums.stream().noneMatch(second -> Collections.disjoint(first, second)));
-        assertThat(quorums).contains(Set.copyOf(quorum.coordinators()));
-        assertThat(quorums)
-                .filteredOn(nodes -> nodes.size() == holders.size() - 1)
-                .hasSize(coordinatorCount == 1 ? agentCount : holders.size());
+        List<Set<Address>> before = nodeSets.stream()
+                .filter(nodes -> isAccepted(coordinators, nodes, 0, 0, 0))
+                .toList();
+        List<Set<Address>> after = nodeSets.stream()
+                .filter(nodes -> isAccepted(coordinators, nodes, 200, 200, 200))
+                .toList();
+
+        assertThat(after)
+                .contains(Set.copyOf(coordinators))
+                .allMatch(readers -> before.stream().noneMatch(writers -> Collections.disjoint(readers, writers)));
+        assertThat(coordinators).allMatch(coordinator -> before.contains(Set.of(coordinator)));
     }
 
     @Test
-    void shouldRequireAQuorumOnlyForARunThatIsOlderThanThisProcess() {
-        List<Address> holders =
-                IntStream.rangeClosed(1, 4).mapToObj(Address::ofLoopback).toList();
-        ReceiptQuorum quorum = new ReceiptQuorum(holders, holders.subList(2, 4));
-        Set<Address> secondMachine = Set.of(holders.get(1), holders.get(3));
+    void shouldRuleOutARestoreOnlyIfTwoMembersAreOlderThanTheRun() {
+        List<Address> coordinators = List.of(Address.ofLoopback(1), Address.ofLoopback(2));
+        Set<Address> survivor = Set.of(coordinators.getLast());
 
-        assertThatCode(() -> quorum.checkNodes(secondMachine, Instant.now())).doesNotThrowAnyException();
-        assertThatThrownBy(() -> quorum.checkNodes(secondMachine, Instant.EPOCH))
-                .hasMessageContaining("needs receipts");
-        assertThatThrownBy(() -> quorum.checkNodes(Set.of(holders.get(1)), Instant.now()))
-                .hasMessageContaining("needs receipts");
+        assertThat(isAccepted(coordinators, survivor, 0, 0)).isTrue();
+        assertThat(isAccepted(coordinators, survivor, 0, 0, 200)).isTrue();
+        assertThat(isAccepted(coordinators, survivor, 0, 200, 200)).isFalse();
     }
 
-    private static boolean isAccepted(ReceiptQuorum quorum, Set<Address> nodes) {
+    private static boolean isAccepted(List<Address> coordinators, Set<Address> nodes, int... memberStartSeconds) {
         try {
-            quorum.checkNodes(nodes);
+            new ReceiptQuorum(
+                            coordinators,
+                            () -> IntStream.of(memberStartSeconds)
+                                    .mapToObj(Instant::ofEpochSecond)
+                                    .toList())
+                    .checkNodes(nodes, QUEUED_AT);
             return true;
         } catch (IOException _) {
             return false;

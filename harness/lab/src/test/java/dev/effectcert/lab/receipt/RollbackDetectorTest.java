@@ -161,15 +161,41 @@ class RollbackDetectorTest extends RegistryFixture {
 
     @Test
     void shouldRememberAStartThatTheRegistryHasLostWithoutStopping() throws IOException {
-        assertThat(detector.hasStarted("run", _ -> true)).isFalse();
-        detector.recordStart("run", nodes.getLast()::equals);
+        ReceiptQuorum unrestored = new ReceiptQuorum(nodes, () -> List.of(Instant.MIN, Instant.MIN));
+        ReceiptQuorum restored = new ReceiptQuorum(nodes, () -> detector.listStartTimes(nodes));
+        assertThat(detector.hasStarted("run", _ -> true, unrestored)).isFalse();
+        detector.recordStart("run", nodes.getLast()::equals, unrestored);
+
         rollBackTo("run");
         startEpoch(nodes);
 
-        assertThat(detector.hasStarted("run", _ -> true)).isTrue();
-        assertThat(detector.hasStarted("run-attempt2", _ -> true)).isFalse();
+        assertThat(detector.hasStarted("run", _ -> true, restored)).isTrue();
+        startRun("run-attempt2");
+        assertThat(detector.hasStarted("run-attempt2", _ -> true, restored)).isFalse();
         assertThat(detector.findProblem()).isEmpty();
-        assertThatThrownBy(() -> detector.hasStarted("run", _ -> false)).hasMessageContaining("no node");
+        assertThat(detector.listStartTimes(nodes)).hasSize(2);
+        assertThatThrownBy(() -> detector.hasStarted("run", nodes.getFirst()::equals, restored))
+                .hasMessageContaining("every coordinator");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldListAndEndARunThatTheBackupHoldsAsPublished(boolean isPurged) throws IOException {
+        finishRun(Outcome.PASS);
+        runs.updateRun("run", run -> isPurged ? run.withPurgedEvidence() : run);
+        detector.confirmRun("run", _ -> true);
+        rollBackTo("run");
+        runs.updateRun("run", run -> run.withPublication(createCompletion(Outcome.PASS)));
+        startEpoch(nodes);
+
+        assertThat(detector.acceptRollback()).extracting(LostWrite::kind).contains(LostWrite.Kind.FINISHED);
+
+        startEpoch(nodes);
+        assertThat(detector.findProblem()).isEmpty();
+
+        assertThat(runs.getRun("run"))
+                .returns(RunState.FINISHED, RunRecord::getState)
+                .returns(Outcome.PASS, RunRecord::getOutcome);
     }
 
     @Test
@@ -227,6 +253,7 @@ class RollbackDetectorTest extends RegistryFixture {
         rollBackTo("run");
         for (String name : List.of("first", "second")) {
             Files.delete(directory.resolve(name).resolve("receipts/run.published.pass.sha256:0"));
+            Files.delete(directory.resolve(name).resolve("receipts/run.finished"));
         }
         startEpoch(nodes);
 

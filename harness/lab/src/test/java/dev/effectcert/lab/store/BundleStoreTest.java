@@ -28,7 +28,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -107,20 +106,6 @@ class BundleStoreTest {
         assertThatThrownBy(() -> store.restoreBundle(digest, directory))
                 .hasMessage("no witness node supplied all of stream agent0-lane0-shard0 of run run-1");
         assertThat(directory.resolve("evidence")).doesNotExist();
-    }
-
-    /** A restore of all three disks of a later shard has this effect, and only a download of the run shows it. */
-    @Test
-    void knownIssueLostStreamsOfAFinishedRunRaiseNoMetric() throws Exception {
-        String digest = store.storeBundle(bundle, directory.resolve("judged"));
-        await().atMost(TIMEOUT).until(() -> store.archives().countUnderReplicated(Set.of(digest)) == 0);
-        store.deleteStreams(RUN.runId());
-
-        assertThatThrownBy(() -> assertThat(store.archives().countUnderReplicated(Set.of(digest)))
-                        .as("under-replicated results")
-                        .isPositive())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("under-replicated results");
     }
 
     @Test

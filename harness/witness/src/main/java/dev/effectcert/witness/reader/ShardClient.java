@@ -7,6 +7,7 @@ import dev.effectcert.witness.rpc.ByteRangeSet;
 import dev.effectcert.witness.rpc.ReplicaApi;
 import dev.effectcert.witness.rpc.Scheduler;
 import dev.effectcert.witness.rpc.StreamKey;
+import dev.effectcert.witness.rpc.StreamState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -60,6 +61,26 @@ public final class ShardClient {
                     + timeout.toMillis() + " ms");
         }
         return chain.toSeal();
+    }
+
+    /**
+     * Returns whether the replicas together hold the stream's first {@code byteCount} bytes. It is not retried.
+     *
+     * @throws IOException if a replica that failed may hold the missing ones
+     */
+    public boolean hasStream(StreamKey key, long byteCount) throws IOException {
+        Broadcast<StreamState> states = new Broadcast<>(scheduler, replicas, replica -> replica.describeStream(key));
+        ByteRangeSet stored = new ByteRangeSet();
+        while (states.awaitNextCall()) {
+            states.getResponses().values().forEach(state -> state.ranges().forEach(stored::add));
+            if (stored.findGap(0) >= byteCount) {
+                return true;
+            }
+        }
+        if (states.getResponses().size() < replicas.size()) {
+            throw new IOException("cannot describe stream " + key + ": " + states.describeFailures());
+        }
+        return false;
     }
 
     /** Deletes the run on a majority. The third replica learns of the deletion from its peers. */

@@ -16,22 +16,31 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A replica's data directory, locked against a second process. Thread-safe. */
 public final class FileDisk implements Disk, Closeable {
     private static final String FORMAT = "effectcert-witness 1";
+    // The registry may share the disk, and must be able to record the purge that frees it.
+    private static final long RESERVED_BYTES = 64 << 20;
 
     private final Path streamDirectory;
     private final FileChannel lockFile;
+    private final LongSupplier usableBytes;
 
-    private FileDisk(Path streamDirectory, FileChannel lockFile) {
+    private FileDisk(Path streamDirectory, FileChannel lockFile, LongSupplier usableBytes) {
+        this.usableBytes = usableBytes;
         this.streamDirectory = streamDirectory;
         this.lockFile = lockFile;
     }
 
     /** Opens or creates {@code dataDirectory}, and refuses one that is in use or has an unknown format version. */
     public static FileDisk open(Path dataDirectory) throws IOException {
+        return open(dataDirectory, dataDirectory.toFile()::getUsableSpace);
+    }
+
+    static FileDisk open(Path dataDirectory, LongSupplier usableBytes) throws IOException {
         Path streamDirectory = dataDirectory.toAbsolutePath().resolve("streams");
         FileSync.createDirectories(streamDirectory);
         FileChannel lockFile = openForWriting(dataDirectory.resolve("lock"));
@@ -43,7 +52,7 @@ public final class FileDisk implements Disk, Closeable {
             lockFile.close();
             throw e;
         }
-        return new FileDisk(streamDirectory, lockFile);
+        return new FileDisk(streamDirectory, lockFile, usableBytes);
     }
 
     @Override
@@ -57,7 +66,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public WritableFile openFile(String name) throws IOException {
-        return new ChannelFile(openForWriting(streamDirectory.resolve(name)));
+        return new ChannelFile(openForWriting(streamDirectory.resolve(name)), usableBytes);
     }
 
     @Override
@@ -114,7 +123,7 @@ public final class FileDisk implements Disk, Closeable {
         return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
-    private record ChannelFile(FileChannel channel) implements WritableFile {
+    private record ChannelFile(FileChannel channel, LongSupplier usableBytes) implements WritableFile {
         @Override
         public long getSize() throws IOException {
             return channel.size();
@@ -122,6 +131,10 @@ public final class FileDisk implements Disk, Closeable {
 
         @Override
         public void writeBytes(long offset, byte[] bytes) throws IOException {
+            if (usableBytes.getAsLong() - bytes.length < RESERVED_BYTES) {
+                throw new IOException("writing " + bytes.length + " bytes would leave less than the reserved "
+                        + RESERVED_BYTES + " free");
+            }
             ByteBuffer source = ByteBuffer.wrap(bytes);
             while (source.hasRemaining()) {
                 channel.write(source, offset + source.position());
