@@ -20,11 +20,13 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import java.time.Duration;
@@ -37,6 +39,7 @@ final class QuietTracker {
     private record Subject(int cell, Object key) {}
 
     private final long canaryLapseNs;
+    private final ServiceHangDetector services;
     // Quiet accrues only while both are empty, apart from the entries of stopped cells.
     private final Set<Subject> unreadyProcesses = new HashSet<>();
     private final Set<Subject> activeFaults = new HashSet<>();
@@ -47,12 +50,17 @@ final class QuietTracker {
     private boolean isQuietPhase;
     private boolean isPastDrainDeadline;
     private long quietStartNs;
+    /** No stall before this time can shorten the accrued quiet again. */
+    private long deductedUntilNs;
+
+    private long lastMainFaultNs;
     private long lastCanaryNs;
 
     QuietTracker(Duration canaryLapse) {
         // The margin covers the time between the last check and the seal's record.
         canaryLapseNs = canaryLapse.toNanos() * 9 / 10;
         lastCanaryNs = -canaryLapse.toNanos();
+        services = new ServiceHangDetector(canaryLapseNs);
     }
 
     void observeEvent(Event event, long timeNs) {
@@ -66,10 +74,18 @@ final class QuietTracker {
     private void observeEvent(int cell, Event event, long timeNs) {
         if (restartsQuiet(cell, event, timeNs)) {
             quietStartNs = timeNs;
+            deductedUntilNs = timeNs;
+        }
+        if (cell == Tenant.MAIN_DEPLOYMENT && event instanceof FaultEvent) {
+            lastMainFaultNs = timeNs;
         }
         switch (event) {
             case Attempt _ -> {}
             case CanaryPlanted _ -> lastCanaryNs = timeNs;
+            case DiskStalled stall -> deductStall(stall.durationNs(), timeNs);
+            case RequestsProfiled profile -> services.addProfile(profile);
+            // In a cell, an experiment can leave a request without a reply for ever.
+            case ServiceDelayed delay when cell == Tenant.MAIN_DEPLOYMENT -> observeWait(delay, timeNs);
             case HostStarting starting ->
                 unreadyProcesses.add(new Subject(cell, starting.sender().host()));
             case HostExited exited ->
@@ -113,6 +129,22 @@ final class QuietTracker {
                 true;
             default -> false;
         };
+    }
+
+    private void observeWait(ServiceDelayed delay, long timeNs) {
+        if (isQuietPhase) {
+            if (services.isHang(delay)) {
+                deductStall(delay.longestWaitNs(), timeNs);
+            }
+        } else if (activeFaults.stream().noneMatch(fault -> fault.cell() == Tenant.MAIN_DEPLOYMENT)) {
+            services.addEarlierWait(delay, timeNs - lastMainFaultNs);
+        }
+    }
+
+    /** An engine that cannot commit is silent. A restart of the window would more often miss the drain deadline. */
+    private void deductStall(long durationNs, long endNs) {
+        quietStartNs += Math.min(durationNs, endNs - deductedUntilNs);
+        deductedUntilNs = endNs;
     }
 
     private boolean areAllStopped(Set<Subject> subjects) {

@@ -1,6 +1,7 @@
 package dev.effectcert.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
@@ -20,11 +21,13 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.Sender;
@@ -43,6 +46,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class QuietTrackerTest {
@@ -106,6 +110,42 @@ class QuietTrackerTest {
 
         tracker.observeEvent(new AgentStalled(1000), 1100);
         assertThat(tracker.getAccruedNs(1150)).isEqualTo(50);
+    }
+
+    @Test
+    void shouldAccrueNoQuietWhileTheDiskHangs() {
+        tracker.observeEvent(new DiskStalled(100), 300);
+        tracker.observeEvent(new DiskStalled(400), 600);
+
+        assertThat(tracker.getAccruedNs(700)).isEqualTo(690 - 400);
+    }
+
+    /** The shape "poll" was prompt for the held owner, but has waited on an idle host. */
+    @ParameterizedTest
+    @CsvSource({"commit, 200", "poll, 1200", "unprofiled, 1200"})
+    void shouldAccrueNoQuietWhileAServiceHangs(String shape, long expectedNs) {
+        assertThat(measureQuietDuringWait(new ServiceDelayed(HOST, shape, 100, 1000)))
+                .isEqualTo(expectedNs);
+    }
+
+    @Test
+    void knownIssueHangOfTheServiceOfACellAccruesQuiet() {
+        long accruedNs = measureQuietDuringWait(new InCell(0, new ServiceDelayed(HOST, "commit", 100, 1000)));
+
+        assertThatThrownBy(() -> assertThat(accruedNs).isEqualTo(200))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("1200");
+    }
+
+    private long measureQuietDuringWait(Event wait) {
+        tracker.observeEvent(new PhaseStarted(Phase.SCENARIOS), 20);
+        tracker.observeEvent(new InCell(0, new RequestsProfiled(HOST, 0, List.of("commit", "poll"), List.of())), 30);
+        tracker.observeEvent(new ServiceDelayed(HOST, "poll", 100, 1000), 1500);
+        tracker.observeEvent(CANARY, 2000);
+        tracker.observeEvent(new PhaseStarted(Phase.QUIET), 2000);
+        tracker.observeEvent(CANARY, 2800);
+        tracker.observeEvent(wait, 3200);
+        return tracker.getAccruedNs(3200);
     }
 
     static Stream<Arguments> listInterruptions() {
