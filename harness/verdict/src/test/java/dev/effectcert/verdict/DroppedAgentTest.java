@@ -3,6 +3,7 @@ package dev.effectcert.verdict;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamId;
@@ -255,6 +256,33 @@ class DroppedAgentTest {
 
         Verdict verdict = history.judgeRun();
         assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldNotTakeAnEarlierAnomalyForTheReleaseOfAWithheldAck() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        lostCell.startExperiment(CellScript.createExperiment(ActionKind.WITHHOLD_ACK))
+                .sendEffect(A, "first")
+                .addEvents(new AckAnomaly(0, A, new RecordId(LOST_AGENT, 0), AckOutcome.LATE, 1))
+                .applyAction(0);
+        lostCell.advanceTime(2500).sendEffect(B, "second");
+        repeatOnSurvivor();
+
+        assertThat(judgeOutcome()).isEqualTo(Outcome.PASS);
+    }
+
+    /** With its agent's confirmation, the same history fails. */
+    @Test
+    void knownIssueUnjustifiedRepeatOnADroppedAgentDoesNotFail() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell).sendEffect(B, "second").endExperiment();
+        repeatOnSurvivor();
+
+        Outcome outcome = judgeOutcome();
+
+        assertThatThrownBy(() -> assertThat(outcome).isEqualTo(Outcome.FAIL))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("RUNNER_BLOCKED");
     }
 
     private void repeatOnSurvivor() {

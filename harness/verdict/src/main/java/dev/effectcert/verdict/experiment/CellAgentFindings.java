@@ -18,7 +18,6 @@ import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.result.ResultTable;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -103,28 +102,30 @@ record CellAgentFindings(
         long holdCount = 0;
         for (ExperimentAttempt attempt : attempts) {
             if (attempt.status() == ExperimentAttempt.Status.UNFINISHED) {
-                List<ActionKind> actions = new ArrayList<>();
-                for (EvidenceRecord record : attempt.records()) {
-                    if (record.event() instanceof PointReached point && record.timeNs() <= latestStartNs) {
-                        actions.add(attempt.experiment()
-                                .injections()
-                                .get(point.injection())
-                                .action());
-                    }
-                }
-                holdCount += countWithoutRecord(attempt, actions, MESSAGE_HOLDS, MessageHeld.class)
-                        + countWithoutRecord(attempt, actions, ACK_HOLDS, AckAnomaly.class);
+                holdCount += countWithoutRecord(attempt, latestStartNs, MESSAGE_HOLDS, MessageHeld.class)
+                        + countWithoutRecord(attempt, latestStartNs, ACK_HOLDS, AckAnomaly.class);
             }
         }
         return holdCount;
     }
 
     private static long countWithoutRecord(
-            ExperimentAttempt attempt, List<ActionKind> actions, Set<ActionKind> holds, Class<?> releaseType) {
-        long releaseCount = attempt.records().stream()
-                .filter(record -> releaseType.isInstance(record.event()))
-                .count();
-        return Math.max(0, actions.stream().filter(holds::contains).count() - releaseCount);
+            ExperimentAttempt attempt, long latestStartNs, Set<ActionKind> holds, Class<?> releaseType) {
+        long holdCount = 0;
+        for (EvidenceRecord record : attempt.records()) {
+            if (record.event() instanceof PointReached point
+                    && record.timeNs() <= latestStartNs
+                    && holds.contains(attempt.experiment()
+                            .injections()
+                            .get(point.injection())
+                            .action())) {
+                holdCount++;
+            } else if (releaseType.isInstance(record.event())) {
+                // An earlier fault's record releases no later hold.
+                holdCount = Math.max(0, holdCount - 1);
+            }
+        }
+        return holdCount;
     }
 
     private static long findStartNs(EvidenceRecord record) {
