@@ -1,10 +1,13 @@
 package dev.effectcert.coordinator;
 
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.provisional.ProvisionalJudge;
@@ -92,9 +95,10 @@ final class EvidenceExporter implements AutoCloseable {
 
     private void prefetchEvidence(long effectCount, boolean isQuiet) {
         RunDescription run = writer.getRun();
-        ProvisionalJudge judge = provisionalJudge;
         try {
-            Bundle unsealed = witness.exportUnsealed(writer, judge == null ? _ -> {} : judge::addRecord);
+            EvidenceSource unsealed =
+                    new HeapLimitedEvidence(witness.exportUnsealed(writer, this::addProvisionalRecord));
+            ProvisionalJudge judge = provisionalJudge;
             if (judge != null && violation.isEmpty()) {
                 SharedJudge.INSTANCE.runUnlessBusy(() -> findViolation(judge, unsealed), JUDGMENT_TIMEOUT);
             }
@@ -108,12 +112,34 @@ final class EvidenceExporter implements AutoCloseable {
         } catch (TimeoutException _) {
             LOG.warn("Run {} gets no further provisional judgment, because one took {}", run.runId(), JUDGMENT_TIMEOUT);
             provisionalJudge = null;
+        } catch (HeapLimitedEvidence.HeapLimitError _) {
+            releaseProvisionalJudge();
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOG.debug("Prefetching the evidence of run {} failed", run.runId(), e);
         }
     }
 
-    private void findViolation(ProvisionalJudge judge, Bundle unsealed) {
+    private void addProvisionalRecord(EvidenceRecord record) {
+        ProvisionalJudge judge = provisionalJudge;
+        if (judge == null) {
+            return;
+        }
+        // It retains every record of a cell.
+        if (record.event() instanceof InCell && HeapLimitedEvidence.isHeapFull()) {
+            releaseProvisionalJudge();
+        } else {
+            judge.addRecord(record);
+        }
+    }
+
+    private void releaseProvisionalJudge() {
+        LOG.warn(
+                "Run {} gets no further provisional judgment, because the heap is full",
+                writer.getRun().runId());
+        provisionalJudge = null;
+    }
+
+    private void findViolation(ProvisionalJudge judge, EvidenceSource unsealed) {
         long startNs = System.nanoTime();
         try {
             violation = judge.findViolation(unsealed);

@@ -174,7 +174,7 @@ public final class RunExecution implements AutoCloseable {
     private Verdict judgeEvidence(Bundle evidence) throws InterruptedException {
         return runLimited(Task.JUDGMENT, () -> {
                     reporter.reportStage("judging");
-                    return Judge.judgeEvidence(evidence);
+                    return Judge.judgeEvidence(new HeapLimitedEvidence(evidence));
                 })
                 .orElseGet(() -> UnjudgedVerdict.createAbandoned(evidence));
     }
