@@ -4,6 +4,7 @@ import dev.effectcert.agent.api.Progress;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.protocol.config.Durations;
 import dev.effectcert.witness.WitnessClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes a registered run to its seals: through every phase or, once it is aborted, by force. Confined to the run's thread. */
@@ -24,6 +26,9 @@ record RunSealer(
         AgentGroup agents,
         WitnessClient witness,
         ProgressReporter reporter) {
+    // The largest build by default, at about 3 MiB a second.
+    private static final Duration INSTALL_TIMEOUT = Duration.ofMinutes(20);
+
     List<StreamSeal> sealEvidence(PhaseDriver driver) throws IOException, InterruptedException {
         Optional<Checkpoint> checkpoint = Checkpoint.loadFrom(context.registry(), run.runId());
         Optional<Progress.Failure> storedAbortCause = checkpoint.map(Checkpoint::abortCause);
@@ -36,7 +41,8 @@ record RunSealer(
                     // The records of two executions under one id would show each step twice.
                     throw new RunAbortedException("the run had started before the lab was restored from older disks");
                 }
-                new CellAgents(agents, run::isCellAgent, this::fenceStreams).assignAgents(this::assignAgents);
+                new CellAgents(agents, run::isCellAgent, this::fenceStreams)
+                        .assignAgents(group -> assignAgents(group, INSTALL_TIMEOUT));
                 new Checkpoint(null).storeIn(context.registry(), context.epoch(), run.runId());
             }
             files.recordStart();
@@ -58,7 +64,8 @@ record RunSealer(
         var _ = addRecoveredSeals(seals);
     }
 
-    private void assignAgents(AgentGroup group) throws InterruptedException {
+    void assignAgents(AgentGroup group, Duration installTimeout) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + installTimeout.toNanos();
         while (true) {
             List<Optional<String>> buildDirectories =
                     group.callAll(agent -> files.installBuild(placement.agents().get(agent.getIndex())));
@@ -71,6 +78,19 @@ record RunSealer(
                                     run, scheduleDigest, agent.getIndex(), buildDirectory, context.outageTimeout()));
                 });
                 return;
+            }
+            if (files.isCancelled()) {
+                throw new RunAbortedException("the run was cancelled");
+            }
+            if (System.nanoTime() - deadlineNs > 0) {
+                List<Integer> lateAgents = IntStream.range(0, buildDirectories.size())
+                        .filter(index -> buildDirectories.get(index).isEmpty())
+                        .mapToObj(index -> group.agents().get(index).getIndex())
+                        .toList();
+                throw new RunAbortedException(
+                        "agents " + lateAgents + " did not install the build within "
+                                + Durations.format(installTimeout),
+                        lateAgents);
             }
         }
     }

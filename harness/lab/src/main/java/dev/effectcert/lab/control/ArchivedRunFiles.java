@@ -21,6 +21,7 @@ import dev.effectcert.lab.receipt.ReceiptQuorum;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.transport.Address;
+import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
@@ -79,6 +80,9 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
 
     @Override
     public Optional<String> installBuild(Address agent) {
+        if (lab.nodes().hasHungDisk(agent)) {
+            throw new HttpStatusException(500, "cannot install build " + build.buildDigest() + ": its disk hangs");
+        }
         RunDirectories.InstallRequest request = new RunDirectories.InstallRequest(
                 new AgentEndpoints.Caller(spec.runId(), lab.coordinator().epoch()),
                 build,

@@ -92,6 +92,12 @@ final class NodeMonitor implements AutoCloseable {
                 .noneMatch(node -> node.address().equals(address) && UNREACHABLE.equals(reports.get(node.name())));
     }
 
+    boolean hasHungDisk(Address agent) {
+        return config.agents().stream()
+                .anyMatch(node ->
+                        node.address().equals(agent) && getHealth(node).state().equals(NodeHealth.DISK_HUNG));
+    }
+
     NodeHealth getHealth(NodeConfig node) {
         return reports.getOrDefault(node.name(), UNREACHABLE);
     }

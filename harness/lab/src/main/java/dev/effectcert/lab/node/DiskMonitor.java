@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Watches the disk of an agent or a coordinator. A fault is reported for {@code holdTime} after it was last seen, because
- * the work that filled the disk frees it when it fails, and must be repeated on another node. Thread-safe.
+ * the work that filled the disk frees it when it fails, and must be repeated on another node. A check that lasts as long is a fault too. Thread-safe.
  */
 public final class DiskMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
@@ -27,6 +27,7 @@ public final class DiskMonitor implements AutoCloseable {
     private final FileDescriptors descriptors = FileDescriptors.measureProcess();
     private final PeriodicTask task;
     private volatile @Nullable Fault fault;
+    private volatile long lastCheckNs = System.nanoTime();
 
     /** {@code faultListener} receives the cause at each poll that finds a fault. */
     public DiskMonitor(Path directory, Duration holdTime, Consumer<String> faultListener) {
@@ -53,6 +54,10 @@ public final class DiskMonitor implements AutoCloseable {
     }
 
     private Optional<String> findFaultState() {
+        // A check that hangs records nothing.
+        if (System.nanoTime() - lastCheckNs > holdTime.toNanos()) {
+            return Optional.of(NodeHealth.DISK_HUNG);
+        }
         return Optional.ofNullable(fault)
                 .filter(last -> last.expiryNs() - System.nanoTime() > 0)
                 .map(Fault::state);
@@ -78,6 +83,8 @@ public final class DiskMonitor implements AutoCloseable {
             } else {
                 recordFault("disk-failing", "the disk refused a write: " + e);
             }
+        } finally {
+            lastCheckNs = System.nanoTime();
         }
     }
 

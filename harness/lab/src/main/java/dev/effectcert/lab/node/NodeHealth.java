@@ -16,6 +16,7 @@ public record NodeHealth(
         long freeDiskBytes,
         @Nullable AgentDetails agent) {
     public static final String PATH = "/health";
+    public static final String DISK_HUNG = "disk-hung";
     static final String DISK_FULL = "disk-full";
     public static final long MIN_FREE_DISK_BYTES = 256 << 20;
 

@@ -1,0 +1,40 @@
+package dev.effectcert.lab.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskMonitorTest {
+    @Test
+    void shouldReportAWriteThatHangs(@TempDir Path directory) throws IOException {
+        Path probe = directory.resolve("disk-probe");
+        try (DiskMonitor monitor = new DiskMonitor(directory, Duration.ofSeconds(1), _ -> {})) {
+            // Opening a FIFO for writing blocks until it has a reader.
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> new ProcessBuilder("mkfifo", probe.toString())
+                                            .start()
+                                            .waitFor()
+                                    != 0
+                            && monitor.describeHealth(true, "ready", null)
+                                    .state()
+                                    .equals("disk-hung")
+                            && Files.readAttributes(probe, BasicFileAttributes.class)
+                                    .isOther());
+
+            assertThat(monitor.isHealthy()).isFalse();
+            try (InputStream reader = new FileInputStream(probe.toFile())) {
+                assertThat(reader.read()).isZero();
+            }
+            await().atMost(Duration.ofMinutes(1)).until(monitor::isHealthy);
+        }
+    }
+}
