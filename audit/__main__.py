@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import shutil
+import subprocess
 import sys
 import time
 import traceback
@@ -29,25 +30,48 @@ from audit.client.submission import (
 from audit.lab.local_lab import RECORDER_SOCKET, LocalLab
 from audit.lab.network import CLIENT_ADDRESS
 from audit.lab.schedule import Schedule
+from audit.lab.targeted_schedule import TargetedSchedule
 from audit.lab.upgrade import probe_released_data
 
 LAUNCHER = Path(__file__).parent.parent / "effectcert"
+# These groups mostly wait and need no other round's runs, so each runs at the same time in a lab of its own.
+SEPARATE_ROUND_GROUPS = [{Round.SLOW_DISK, Round.CANCELLATIONS, Round.UPGRADE}, {Round.CELL_AGENTS}]
 
 
 def print_round(*names: Round) -> None:
     print(time.strftime("%X"), "round", *names, file=sys.stderr)
 
 
-def audit_local_lab(options: argparse.Namespace) -> int:
+def audit_local_labs(options: argparse.Namespace) -> int:
+    options.output.mkdir(parents=True)
+    groups = [set(Round).difference(*SEPARATE_ROUND_GROUPS), *SEPARATE_ROUND_GROUPS]
+    first_rounds, *other_groups = filter(None, (sorted(group.intersection(options.rounds)) for group in groups))
+    command = [str(Path(__file__).with_name("run")), f"--seed={options.seed}", f"--effectcert={options.effectcert}"]
+    other_audits = [
+        subprocess.Popen(
+            [*command, f"--output={options.output / rounds[0]}", "--only", *rounds], stdout=subprocess.PIPE
+        )
+        for rounds in other_groups
+    ]
+    exit_codes = {audit_local_lab(options, first_rounds)}
+    for process in other_audits:
+        print(f"\n{process.communicate()[0].decode()}", end="")
+        exit_codes.add(process.returncode)
+    exit_code = 1 if 1 in exit_codes else 0 if exit_codes == {0} else 2
+    if other_audits:
+        print(f"\nall labs: {('clean', 'violations', 'error')[exit_code]}")
+    return exit_code
+
+
+def audit_local_lab(options: argparse.Namespace, rounds: list[Round]) -> int:
     output_directory = options.output.resolve()
-    output_directory.mkdir(parents=True)
     print(f"Auditing with seed {options.seed}, output {output_directory}", file=sys.stderr)
     records_directory = output_directory / "records"
     lab = LocalLab(options.effectcert.resolve(), output_directory / "lab")
     log = RecordLog(records_directory / "faults.jsonl")
     shard_names = [[node.name for node in shard] for shard in lab.shards]
     log.append_record("topology", shards=shard_names, agents=[node.name for node in lab.agents + lab.cell_agents])
-    log.append_record("rounds", names=options.rounds)
+    log.append_record("rounds", names=rounds)
     shutil.copy(lab.credentials_directory / "public-key.pem", records_directory)
     recorder = Recorder(records_directory / "hosts.jsonl", RECORDER_SOCKET)
     recorder.publish_listener(CLIENT_ADDRESS)
@@ -55,9 +79,14 @@ def audit_local_lab(options: argparse.Namespace) -> int:
     clients_directory = lab.credentials_directory / "clients"
     client = LabClient(clients_directory / f"{OWNER_TEAM}.yaml", RECORDER_SOCKET, records_directory)
     probe_log = ProbeLog(options.effectcert.resolve(), records_directory)
-    schedule = Schedule(options.seed, lab, client, Prober(client, probe_log, clients_directory, records_directory), log)
+    prober = Prober(client, probe_log, clients_directory, records_directory)
+    schedule = Schedule(options.seed, lab, client, prober, log)
+    targeted_schedule = TargetedSchedule(options.seed, lab, client, prober, log)
     tasks: list[tuple[set[Round], Callable[[], None]]] = [
-        ({Round.CELLS, Round.VARIANTS}, lambda: schedule.run_tolerated_rounds(options.rounds)),
+        ({Round.SLOW_DISK}, targeted_schedule.run_slow_disk_round),
+        ({Round.CANCELLATIONS}, targeted_schedule.run_cancellations_round),
+        ({Round.CELL_AGENTS}, targeted_schedule.run_cell_agents_round),
+        ({Round.CELLS, Round.VARIANTS}, lambda: schedule.run_tolerated_rounds(rounds)),
         ({Round.CELLS}, lambda: replay_findings(probe_log, records_directory)),
         ({Round.OUTAGES}, schedule.run_outages_round),
         ({Round.RESTART}, schedule.run_restart_round),
@@ -67,8 +96,8 @@ def audit_local_lab(options: argparse.Namespace) -> int:
     # A timeout is in the records, so the checker reports it.
     with contextlib.closing(client), contextlib.suppress(TimeoutError):
         schedule.start_lab()
-        for rounds, run_task in tasks:
-            if selected_rounds := rounds.intersection(options.rounds):
+        for task_rounds, run_task in tasks:
+            if selected_rounds := task_rounds.intersection(rounds):
                 print_round(*sorted(selected_rounds))
                 run_task()
     for node in lab.nodes:
@@ -122,7 +151,7 @@ def build_parser() -> argparse.ArgumentParser:
     local.add_argument(
         "--only", dest="rounds", nargs="+", type=Round, choices=Round, default=list(Round), help="default: every round"
     )
-    local.set_defaults(run_command=audit_local_lab)
+    local.set_defaults(run_command=audit_local_labs)
     record = commands.add_parser("record", help="record the hosts of this machine's agent until stopped")
     record.add_argument("file", type=Path, help="the .jsonl file to append to")
     record.set_defaults(run_command=record_hosts)

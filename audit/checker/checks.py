@@ -69,6 +69,7 @@ HISTORY_CHECKS: list[Callable[[History], Iterator[str]]] = [
     isolation.check_sandbox,
     probes.check_team_isolation,
     probes.check_invalid_requests_refused,
+    probes.check_api_available,
     probes.check_purge,
     probes.check_rollback,
     probes.check_replay,
@@ -100,6 +101,7 @@ def find_violations(history: History) -> list[Violation]:
 def summarize_history(history: History) -> JsonObject:
     deployments = [deployment for run in history.runs for deployment in run.list_deployments()]
     return {
+        "rounds": sorted(history.rounds),
         "runs": dict(Counter(run.outcome for run in history.runs)),
         "runs with incomplete evidence": sum(bool(run.bundle.defects) for run in history.runs),
         "cells": len(deployments) - len(history.runs),

@@ -55,13 +55,19 @@ def check_pass_needs_every_point(_history: History, run: Run) -> Iterator[str]:
     if not bases:
         yield "pass, although no trace was planned"
     first_points = [
-        (experiment["workflow"], experiment["injections"][0]["point"])
+        (_get_context(experiment), experiment["injections"][0]["point"])
         for experiment in _list_required_experiments(run).values()
     ]
     for base in bases:
         point_lists = (_list_tested_points(trace) for trace in traces if trace["base"] == base)
-        if not any(all((base["workflow"], point) in first_points for point in points) for points in point_lists):
+        if not any(all((_get_context(base), point) in first_points for point in points) for points in point_lists):
             yield f"pass, although no trace of {base} has a required experiment at each point"
+
+
+def _get_context(experiment: JsonObject) -> tuple[JsonObject, object]:
+    """Only the middle step of a longer workflow is tested under another precondition than that of its trace."""
+    workflow, precondition = experiment["workflow"], experiment.get("precondition", "none")
+    return workflow, "none" if workflow["stepCount"] > 2 and precondition == "settled-step" else precondition
 
 
 def _list_tested_points(trace: JsonObject) -> list[JsonObject]:

@@ -66,10 +66,14 @@ class Round(StrEnum):
     RESTART = "restart"
     ROLLBACK = "rollback"
     UPGRADE = "upgrade"
+    CANCELLATIONS = "cancellations"
+    CELL_AGENTS = "cell-agents"
+    SLOW_DISK = "slow-disk"
 
 
 class ProbeTopic(StrEnum):
     ACCESS = "access"
+    AVAILABILITY = "availability"
     INVALID_REQUEST = "invalid-request"
     PURGE = "purge"
     REPLAY = "replay"

@@ -24,6 +24,10 @@ def check_invalid_requests_refused(history: History) -> Iterator[str]:
     return _find_mismatches(history, ProbeTopic.INVALID_REQUEST)
 
 
+def check_api_available(history: History) -> Iterator[str]:
+    return _find_mismatches(history, ProbeTopic.AVAILABILITY)
+
+
 def check_purge(history: History) -> Iterator[str]:
     return _find_mismatches(history, ProbeTopic.PURGE)
 

@@ -10,6 +10,7 @@ PROBE_TOPICS = {
     Round.RESTART: {ProbeTopic.ACCESS, ProbeTopic.INVALID_REQUEST, ProbeTopic.PURGE, ProbeTopic.VERIFICATION},
     Round.ROLLBACK: {ProbeTopic.ROLLBACK},
     Round.UPGRADE: {ProbeTopic.UPGRADE},
+    Round.SLOW_DISK: {ProbeTopic.AVAILABILITY},
 }
 
 
@@ -25,6 +26,18 @@ def check_history_not_vacuous(history: History) -> Iterator[str]:
         yield "no fault of an agent or of a witness majority overlapped a run"
     if Round.CELLS in history.rounds:
         yield from _find_missing_cell_conditions(history)
+    if history.rounds & {Round.CELLS, Round.CELL_AGENTS} and not any(
+        run.bundle.find_dropped_agents() & {record.agent for record in run.bundle.find_run_records("ExperimentStarted")}
+        for run in history.runs
+        if run.outcome == "pass"
+    ):
+        yield "no passing run dropped an agent that had begun an experiment"
+    # An earlier cancellation is recorded as `HarnessFailed`.
+    if Round.CANCELLATIONS in history.rounds and not any(
+        run.cancel_time and run.bundle.find_records("Sealed") and not run.bundle.find_records("HarnessFailed")
+        for run in history.runs
+    ):
+        yield "no cancellation was acknowledged after its run's seal"
 
 
 def _find_missing_cell_conditions(history: History) -> Iterator[str]:
@@ -33,11 +46,5 @@ def _find_missing_cell_conditions(history: History) -> Iterator[str]:
     }
     if missing_refusals := REFUSAL_STATUSES.keys() - refusals:
         yield f"no attempt was refused as {sorted(missing_refusals)}"
-    if not any(
-        run.bundle.find_dropped_agents() & {record.agent for record in run.bundle.find_run_records("ExperimentStarted")}
-        for run in history.runs
-        if run.outcome == "pass"
-    ):
-        yield "no passing run dropped an agent that had begun an experiment"
     if not any(run.provisional_violation for run in history.runs):
         yield "no status showed a provisional violation"

@@ -64,8 +64,11 @@ class LabApi:
         """Sends a GET, or a POST of `body`, and records an error. Returns None if the coordinator is unavailable."""
         response = self._send_request("GET" if body is None else "POST", url, path, body)
         if response and response.status >= HTTPStatus.BAD_REQUEST:
-            self._log.append_record("api-error", path=path, status=response.status, body=response.content.decode())
+            self.record_error(path, response)
         return response
+
+    def record_error(self, path: str, response: Response) -> None:
+        self._log.append_record("api-error", path=path, status=response.status, body=response.content.decode())
 
     def call_until_success(self, path: str, body: bytes | None = None) -> Response:
         def call(url: str) -> Response | None:

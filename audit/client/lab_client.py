@@ -15,12 +15,13 @@ from pathlib import Path
 from audit.checker.bundle import compute_digest
 from audit.client.lab_api import LabApi
 from audit.client.record_log import RecordLog
-from audit.client.run_observer import RunObserver
+from audit.client.run_observer import RunObserver, has_ended, has_reached_stage
 from audit.client.submission import Submission
 from audit.engine.settings import JsonObject
 
 RUNS_TIMEOUT_S = 600.0
 SUBMISSION_INTERVAL_S = 2.0
+STAGE_POLL_INTERVAL_S = 0.05
 
 
 def compute_file_digests(archive: zipfile.ZipFile) -> dict[str, str]:
@@ -60,11 +61,14 @@ class LabClient:
                 cancellation.result()
         self.download_runs()
 
-    def submit_run(self, submission: Submission) -> str:
+    def create_archive(self, submission: Submission) -> bytes:
         with tempfile.TemporaryDirectory() as directory:
             build_directory = Path(directory, "build")
             submission.write_build(build_directory, self._recorder_socket, self._client_file)
-            archive = Path(shutil.make_archive(str(build_directory), "gztar", build_directory)).read_bytes()
+            return Path(shutil.make_archive(str(build_directory), "gztar", build_directory)).read_bytes()
+
+    def submit_run(self, submission: Submission) -> str:
+        archive = self.create_archive(submission)
         request = {
             "buildId": json.loads(self._api.call_until_success("/builds", archive).content)["buildId"],
             "profileYaml": json.dumps(submission.workload.build_profile()),
@@ -80,10 +84,19 @@ class LabClient:
             self.requests[run_id] = request
         return run_id
 
+    def wait_for_stage(self, run_id: str, stage: str) -> None:
+        """Reads the status itself, because a stage can be shorter than the observer's interval."""
+        self._log.wait_until(
+            f"run {run_id} has reached the stage {stage}",
+            lambda: has_reached_stage(self._read_status(run_id), stage),
+            RUNS_TIMEOUT_S,
+            STAGE_POLL_INTERVAL_S,
+        )
+
     def cancel_run(self, run_id: str, stage: str) -> None:
-        description = f"run {run_id} has reached the stage {stage}"
-        self._log.wait_until(description, lambda: self.observer.has_reached_stage(run_id, stage), RUNS_TIMEOUT_S)
-        response = self._api.call_until_response("POST", f"/runs/{run_id}/cancel", b"")
+        self.wait_for_stage(run_id, stage)
+        path = f"/runs/{run_id}/cancel"
+        response = self._api.call_until_response("POST", path, b"")
         if response.status == HTTPStatus.OK:
             self._log.append_record("cancellation", run_id=run_id)
             # The response describes the last rerun, which is cancelled too.
@@ -91,6 +104,8 @@ class LabClient:
             self._log.append_record("cancellation", run_id=last_run_id)
             self.observer.add_run(last_run_id)
             self.observer.record_status(last_run_id, response)
+        elif not (response.status == HTTPStatus.CONFLICT and self._has_passed_or_ended(run_id)):
+            self._api.record_error(path, response)
 
     def download_runs(self) -> None:
         """Waits for every run and rerun. The first download of a run is kept, and the digests of each are recorded."""
@@ -98,6 +113,13 @@ class LabClient:
             self._log.wait_until("every run has ended", self.observer.have_all_ended, RUNS_TIMEOUT_S)
         finally:
             self._download_finished_runs()
+
+    def _read_status(self, run_id: str) -> JsonObject:
+        return dict(json.loads(self._api.call_until_success(f"/runs/{run_id}").content))
+
+    def _has_passed_or_ended(self, run_id: str) -> bool:
+        status = self._read_status(run_id)
+        return has_ended(status) or status.get("progress", {}).get("outcome") == "pass"
 
     def _download_finished_runs(self) -> None:
         for run_id, status in self.observer.get_statuses().items():

@@ -39,6 +39,22 @@ class Prober:
             plan = self._compute_plan(submission)
             self._log.append_record("plan", schedule_digest=plan["scheduleDigest"], scenarios=plan["scenarios"])
 
+    def probe_availability(self, submission: Submission, run_id: str) -> None:
+        """Sends each request once to each coordinator, of which one must accept it. `submission` queued `run_id`."""
+        api = self._apis[OWNER_TEAM]
+        for path, body in (
+            (f"/runs/{run_id}", None),
+            ("/builds", self._client.create_archive(submission)),
+            ("/runs", json.dumps(self._client.requests[run_id]).encode()),
+        ):
+            responses = (api.call_coordinator(url, path, body) for url in api.urls)
+            status = next((response.status for response in responses if response), "503 or a timeout")
+            self._log.record_probe(ProbeTopic.AVAILABILITY, path, [200], status)
+
+    def are_all_nodes_healthy(self) -> bool:
+        """Returns the coordinator's view, which decides the agents of the next run."""
+        return all(node["healthy"] for node in self._read_json("/lab")["nodes"])
+
     def probe_and_purge_run(self) -> None:
         run_id, run_request = next(iter(self._client.requests.items()))
         self._probe_access(run_id, run_request)

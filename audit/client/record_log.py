@@ -22,14 +22,16 @@ class RecordLog:
     def append_record(self, record_type: str, **fields: object) -> None:
         self.append_line(json.dumps({"type": record_type, "time": time.time()} | fields).encode() + b"\n")
 
-    def wait_until(self, description: str, condition: Callable[[], T | None], timeout_s: float) -> T:
+    def wait_until(
+        self, description: str, condition: Callable[[], T | None], timeout_s: float, interval_s: float = POLL_INTERVAL_S
+    ) -> T:
         """Returns the first true value of `condition`. A timeout is recorded, which fails the audit, and raised."""
         deadline = time.monotonic() + timeout_s
         while not (value := condition()):
             if time.monotonic() > deadline:
                 self.append_record("timeout", condition=description)
                 raise TimeoutError(f"waited {timeout_s} s until {description}")
-            time.sleep(POLL_INTERVAL_S)
+            time.sleep(interval_s)
         return value
 
     def close(self) -> None:

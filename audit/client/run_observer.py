@@ -14,13 +14,17 @@ POLL_INTERVAL_S = 0.3
 # Reading every ended run in each poll would delay the reads that bound the time of a seal.
 ENDED_RUNS_PER_POLL = 6
 STAGES = (
-    *("queued", "services", "hosts", "controls", "races", "scenarios"),
+    *("queued", "starting", "services", "hosts", "controls", "races", "scenarios"),
     *("load", "healing", "experiments", "quiet", "judging", "publishing", "reporting"),
 )
 
 
 def has_ended(status: JsonObject) -> bool:
     return "completion" in status or status.get("state") == "cancelled"
+
+
+def has_reached_stage(status: JsonObject, stage: str) -> bool:
+    return has_ended(status) or status.get("progress", {}).get("stage", "queued") in STAGES[STAGES.index(stage) :]
 
 
 class RunObserver:
@@ -42,10 +46,6 @@ class RunObserver:
 
     def have_all_ended(self) -> bool:
         return all(map(has_ended, self.get_statuses().values()))
-
-    def has_reached_stage(self, run_id: str, stage: str) -> bool:
-        status = self.get_statuses()[run_id]
-        return has_ended(status) or status.get("progress", {}).get("stage", "queued") in STAGES[STAGES.index(stage) :]
 
     def is_any_in_stage(self, stage: str, agent_name: str | None = None) -> bool:
         """Considers only the runs of `agent_name`, unless it is None."""

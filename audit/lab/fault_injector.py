@@ -24,6 +24,8 @@ class FaultKind(StrEnum):
     EMPTY_DISK = "empty-disk"
     CORRUPT_DISK = "corrupt-disk"
     FULL_DISK = "full-disk"
+    SLOW_DISK = "slow-disk"
+    WITNESS_PARTITION = "witness-partition"
 
 
 class FaultInjector:
@@ -67,7 +69,11 @@ class FaultInjector:
     def start_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             node.start_process()
-        self._wait_until_recovered(nodes)
+        self.wait_until_recovered(nodes)
+
+    def wait_until_recovered(self, nodes: list[Node]) -> None:
+        description = f"{', '.join(node.name for node in nodes)} recovered"
+        self._log.wait_until(description, lambda: all(map(self._lab.is_recovered, nodes)), RECOVERY_TIMEOUT_S)
 
     def _finish_fault(
         self, kind: FaultKind, nodes: list[Node], start_time: float, duration_s: float, heal: Callable[[], None]
@@ -79,20 +85,20 @@ class FaultInjector:
         healing_time = time.time()
         try:
             heal()
-            self._wait_until_recovered(nodes)
+            self.wait_until_recovered(nodes)
         finally:
             fault = Fault(kind, names, start_time, applied_time, healing_time, time.time())
             self._log.append_record("fault", fault=asdict(fault))
-
-    def _wait_until_recovered(self, nodes: list[Node]) -> None:
-        description = f"{', '.join(node.name for node in nodes)} recovered"
-        self._log.wait_until(description, lambda: all(map(self._lab.is_recovered, nodes)), RECOVERY_TIMEOUT_S)
 
     def _apply_fault(self, kind: FaultKind, node: Node) -> None:
         if kind is FaultKind.PAUSE:
             node.pause_process()
         elif kind is FaultKind.PARTITION:
-            self._lab.set_partitioned(node, True)
+            self._lab.set_partitioned(node, self._lab.nodes, True)
+        elif kind is FaultKind.WITNESS_PARTITION:
+            self._lab.set_partitioned(node, self._lab.witnesses, True)
+        elif kind is FaultKind.SLOW_DISK:
+            node.start_fsync_delay()
         elif kind is FaultKind.FULL_DISK:
             node.set_disk_full(True)
         else:
@@ -104,7 +110,13 @@ class FaultInjector:
                 node.resume_process()
                 return
             case FaultKind.PARTITION:
-                self._lab.set_partitioned(node, False)
+                self._lab.set_partitioned(node, self._lab.nodes, False)
+                return
+            case FaultKind.WITNESS_PARTITION:
+                self._lab.set_partitioned(node, self._lab.witnesses, False)
+                return
+            case FaultKind.SLOW_DISK:
+                node.stop_fsync_delay()
                 return
             case FaultKind.FULL_DISK:
                 node.set_disk_full(False)

@@ -46,9 +46,9 @@ class LocalLab:
         context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
         self._http = HttpClient(token, context)
 
-    def set_partitioned(self, node: Node, is_partitioned: bool) -> None:
-        """Separates `node` from every other node in both directions. The client can still reach it."""
-        others = [other for other in self.nodes if other is not node]
+    def set_partitioned(self, node: Node, peers: list[Node], is_partitioned: bool) -> None:
+        """Separates `node` from `peers` in both directions. The client can still reach it."""
+        others = [other for other in peers if other is not node]
         network.set_blocked(node.name, [other.address for other in others], node.host_number, is_partitioned)
         for other in others:
             network.set_blocked(other.name, [node.address], node.host_number, is_partitioned)

@@ -9,6 +9,7 @@ from pathlib import Path
 from audit.lab import disk, network
 
 NODE_PORT = 7410
+FSYNC_DELAY_S = 2
 # An agent that is root needs a range of user ids, and the audit's user namespace maps only one.
 UNPRIVILEGED_USER_COMMAND = ["unshare", "--user", "--map-user=1000", "--map-group=1000"]
 # All nodes share one machine, and an agent keeps at least one cell of each run busy for each core that it sees.
@@ -31,6 +32,7 @@ class Node:
         self._command += ["env", f"EFFECTCERT_JAVA_OPTIONS={JAVA_OPTIONS}"]
         self._command += [str(launcher), role, "--name", self.name, "--config", str(lab_directory / "lab.yaml")]
         self._process: subprocess.Popen[bytes]
+        self._tracer: subprocess.Popen[bytes]
         network.create_namespace(self.name, self.address)
 
     def start_process(self) -> None:
@@ -67,6 +69,18 @@ class Node:
         self.pause_process()
         disk.set_full(self.disk_directory, is_full)
         self.resume_process()
+
+    def start_fsync_delay(self) -> None:
+        calls = "fsync,fdatasync"
+        command = ["strace", "--follow-forks", f"--attach={self._process.pid}", f"--output={os.devnull}"]
+        command += [f"--trace={calls}", f"--inject={calls}:delay_enter={FSYNC_DELAY_S}s", "--quiet=attach"]
+        self._tracer = subprocess.Popen(command)
+
+    def stop_fsync_delay(self) -> None:
+        if self._tracer.poll() is not None:
+            raise RuntimeError(f"strace of {self.name} exited early with code {self._tracer.returncode}")
+        self._tracer.terminate()
+        self._tracer.wait()
 
     def erase_disk(self) -> None:
         shutil.rmtree(self.data_directory)

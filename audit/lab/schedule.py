@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from enum import StrEnum
 from functools import partial
 
 from audit.checker.history import Round
@@ -28,7 +29,19 @@ from audit.lab.node import Node
 
 SHORT_OUTAGE_S = 4.0
 LONG_OUTAGE_S = OUTAGE_TIMEOUT_S + 5.0
-COMMON_FAULT_KINDS = [kind for kind in FaultKind if kind not in (FaultKind.CORRUPT_DISK, FaultKind.FULL_DISK)]
+COMMON_FAULT_KINDS = [FaultKind.PAUSE, FaultKind.PARTITION, FaultKind.KILL, FaultKind.OLD_DISK, FaultKind.EMPTY_DISK]
+REPLICA_FAULT_KINDS = [*COMMON_FAULT_KINDS, FaultKind.CORRUPT_DISK, FaultKind.FULL_DISK]
+# Enough for a node to start, and for an election.
+START_INTERVAL_S = 4.0
+
+
+class StartOrder(StrEnum):
+    """How the first shard and the coordinators are restarted once a newer disk is back."""
+
+    TOGETHER = "together"
+    NEWER_FIRST = "newer-first"
+    NEWER_LAST = "newer-last"
+    ROLLING = "rolling"
 
 
 def run_concurrently(*tasks: Callable[[], None]) -> None:
@@ -92,32 +105,50 @@ class Schedule:
         submission = Submission("rolled-back", Workload(Variant.CORRECT), self._seed)
         self._prober.record_plans([submission])
         run_id = self._client.submit_run(submission)
-        self._log.wait_until(
-            f"run {run_id} has begun", lambda: self._client.observer.has_reached_stage(run_id, "races"), RUNS_TIMEOUT_S
-        )
+        self._client.wait_for_stage(run_id, "races")
         for node in self._lab.shards[0]:
             node.save_snapshot()
         self._client.download_runs()
         # From here on the lab refuses valid requests, and has lost files.
         self._client.close()
-        newer_node = self._create_generator("rollback").choice(self._lab.shards[0])
-        self._log.wait_until(
-            f"{newer_node.name} has every archive", lambda: self._lab.is_recovered(newer_node), RECOVERY_TIMEOUT_S
-        )
-        newer_node.save_snapshot("newer")
+        generator = self._create_generator("rollback")
         restore_shard = partial(self._injector.inject_fault, FaultKind.OLD_DISK, self._lab.shards[0], 0)
-        run_concurrently(restore_shard, partial(self._return_newer_disk, newer_node, run_id))
+        for order in StartOrder:
+            newer_node = generator.choice(self._lab.shards[0])
+            self._injector.wait_until_recovered([newer_node])
+            newer_node.save_snapshot("newer")
+            # As in the manual, the disk returns only after the restored lab has run and reported the rollback.
+            run_concurrently(restore_shard, partial(self._prober.probe_rollback, run_id))
+            self._return_newer_disk(newer_node, order, generator)
+            self._prober.probe_recovery()
         run_concurrently(restore_shard, partial(self._prober.probe_and_accept_rollback, run_id))
 
-    def _return_newer_disk(self, newer_node: Node, run_id: str) -> None:
-        """Follows the manual: the disk returns only after the restored lab has run and reported the rollback."""
-        self._prober.probe_rollback(run_id)
+    def _return_newer_disk(self, newer_node: Node, order: StartOrder, generator: random.Random) -> None:
         nodes = self._lab.shards[0] + self._lab.coordinators
-        for node in nodes:
-            node.kill_process()
-        newer_node.restore_snapshot("newer")
-        self._injector.start_nodes(nodes)
-        self._prober.probe_recovery()
+        other_nodes = [node for node in nodes if node is not newer_node]
+        groups = {
+            StartOrder.TOGETHER: [nodes],
+            StartOrder.NEWER_FIRST: [[newer_node], other_nodes],
+            StartOrder.NEWER_LAST: [other_nodes, [newer_node]],
+            StartOrder.ROLLING: [
+                *([node] for node in generator.sample(self._lab.shards[0], 3)),
+                self._lab.coordinators,
+            ],
+        }[order]
+        self._log.append_record("newer-disk", node=newer_node.name, order=order)
+        if order is not StartOrder.ROLLING:
+            for node in nodes:
+                node.kill_process()
+        for group in groups:
+            for node in group:
+                node.kill_process()
+            if newer_node in group:
+                newer_node.restore_snapshot("newer")
+            for node in group:
+                node.start_process()
+            if group is not groups[-1]:
+                time.sleep(START_INTERVAL_S)
+        self._injector.wait_until_recovered(nodes)
 
     def _run_round(self, submissions: list[Submission], *fault_tasks: Callable[[], None]) -> None:
         def run_submissions() -> None:
@@ -132,7 +163,7 @@ class Schedule:
 
     def _inject_replica_faults(self, shard: list[Node]) -> None:
         generator = self._create_generator(shard[0].name)
-        kinds = cycle_fault_kinds(generator, list(FaultKind))
+        kinds = cycle_fault_kinds(generator, REPLICA_FAULT_KINDS)
         while self._is_round_active:
             time.sleep(generator.uniform(0, 2))
             kind = next(kinds)

@@ -150,7 +150,7 @@ def build_history(directory):
     blocked.agents = ["a2"]
     runs = [passed, failed, blocked]
     history = History([["w0", "w1", "w2"], ["w3", "w4", "w5"]], ["a0", "a1", "a2"], directory / "public.pem", runs)
-    history.rounds.remove(Round.CELLS)
+    history.rounds -= {Round.CELLS, Round.CELL_AGENTS, Round.CANCELLATIONS}
     history.faults = [build_fault("w0", "w3", "coordinator"), build_fault("a2")]
     history.accepted_run_ids = {run.submission.name: {run.run_id} for run in runs}
     history.probes = [Probe(topic, "GET /runs", [200], 200, "") for topic in ProbeTopic]

@@ -93,6 +93,11 @@ class CellChecksTest(HistoryTestCase):
         self.add_attempt(experiment=BASE | {"injections": [{"point": REPLY}]})
         self.assert_violations()
 
+    def test_reports_point_of_two_step_workflow_that_is_tested_only_with_a_precondition(self):
+        self.add_trace([GATE])
+        self.add_attempt(experiment=EXPERIMENT | {"precondition": "settled-step"})
+        self.assert_violations("check_pass_needs_every_point")
+
     def test_accepts_pass_without_required_experiment_at_background_point(self):
         self.add_trace([GATE, REPLY], backgroundPoints=[REPLY])
         self.add_attempt()
@@ -158,4 +163,11 @@ class CellChecksTest(HistoryTestCase):
         add_experiment_attempt(self.passed, EXPERIMENT, [], CELL_AGENT, cell=3)
         self.drop_cell_agent()
         self.failed.provisional_violation = "step 0 ran twice"
+        self.assert_violations()
+
+    def test_requires_dropped_agent_in_cell_agents_round(self):
+        self.history.rounds.add(Round.CELL_AGENTS)
+        self.assert_violations("check_history_not_vacuous")
+        add_experiment_attempt(self.passed, EXPERIMENT, [], CELL_AGENT, cell=3)
+        self.drop_cell_agent()
         self.assert_violations()

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from audit.checker.checks import DEPLOYMENT_CHECKS, HISTORY_CHECKS, RUN_CHECKS
 from audit.checker.finality import LATE_ATTEMPT_CAUSE
-from audit.checker.history import Probe, ProbeTopic, ResourceRead
+from audit.checker.history import Probe, ProbeTopic, ResourceRead, Round
 from audit.checker.stream_reader import EvidenceRecord
 from audit.engine.settings import Guarantee, Variant
 from audit.tests.fixtures import (
@@ -492,6 +492,18 @@ class ChecksTest(HistoryTestCase):
     def test_reports_pass_of_run_cancelled_at_its_seal(self):
         self.passed.cancel_time = EFFECT_TIME + QUIET_WINDOW_S
         self.assert_violations("check_cancelled_run_aborted")
+
+    def test_requires_cancellation_after_seal_in_cancellations_round(self):
+        self.history.rounds.add(Round.CANCELLATIONS)
+        run = self.add_runner_blocked_run()
+        run.cancel_time = EFFECT_TIME + QUIET_WINDOW_S
+        self.assert_violations()
+        add_event(run, "HarnessFailed", {"cause": "the run was cancelled"})
+        self.assert_violations("check_history_not_vacuous")
+
+    def test_reports_unavailable_api(self):
+        self.add_probe(ProbeTopic.AVAILABILITY, 200, "503 or a timeout")
+        self.assert_violations("check_api_available")
 
     def test_reports_rerun_of_cancelled_run(self):
         self.add_runner_blocked_run().cancel_time = EFFECT_TIME
