@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 
-from audit.checker.finality import find_agents_with_late_attempt
 from audit.checker.history import History, Run, find_repeated_steps
 from audit.engine.settings import Guarantee, Variant
 
@@ -94,7 +93,5 @@ def check_incomplete_evidence_blocks(_history: History, run: Run) -> Iterator[st
 def check_expected_outcome(history: History, run: Run) -> Iterator[str]:
     """Faults of coordinators and of one witness node a shard change no outcome. Others may give `runner_blocked`."""
     expected = EXPECTED_OUTCOMES[run.workload.variant]
-    # The only defective variant that sends at the seal sends duplicates, which fail whatever their time.
-    may_be_runner_blocked = history.may_be_aborted(run) or (expected != "fail" and find_agents_with_late_attempt(run))
-    if run.outcome != expected and not (run.outcome == "runner_blocked" and may_be_runner_blocked):
+    if run.outcome != expected and not (run.outcome == "runner_blocked" and history.may_be_aborted(run)):
         yield f"expected {expected} for variant {run.workload.variant}, but got: {run.verdict['summary']}"

@@ -32,6 +32,11 @@ class Bundle:
     def find_dropped_agents(self) -> set[int]:
         return {record.event["agent"] for record in self.find_run_records("AgentDropped") if record.agent == 0}
 
+    def find_final_confirmations(self) -> list[EvidenceRecord]:
+        """Returns each `SealConfirmed` that is the last record of its agent."""
+        last_records = {agent: record for (agent, _), record in sorted(self.records.items())}
+        return [record for record in last_records.values() if record.type_name == "SealConfirmed"]
+
     def find_attempt_times(self, agent: int) -> list[int]:
         """Returns when `agent` recorded each attempt of any deployment, in ascending nanoseconds."""
         records = (record for record in self.records.values() if record.agent == agent)
@@ -83,10 +88,12 @@ def read_bundle(evidence_directory: Path) -> Bundle:
             defects.append((agent, f"{name} is not closed at its seal"))
         _merge_records(bundle, name, stream)
     defects += [(agent, f"agent {agent} has a gap") for agent in range(run["agentCount"]) if _has_gap(bundle, agent)]
-    # Only an agent that holds nothing but cells may be dropped. Those have the last numbers.
+    # Only an agent that holds nothing but cells may be dropped, or lost after its confirmation. Those come last.
     first_cell_agent = run["agentCount"] - run.get("cellAgentCount", 0)
-    dropped_agents = bundle.find_dropped_agents()
-    bundle.defects += [defect for agent, defect in defects if agent < first_cell_agent or agent not in dropped_agents]
+    lost_agents = bundle.find_dropped_agents() | {
+        agent for agent, _ in defects if not _has_gap(bundle, agent, "SealConfirmed")
+    }
+    bundle.defects += [defect for agent, defect in defects if agent < first_cell_agent or agent not in lost_agents]
     return bundle
 
 
@@ -103,7 +110,7 @@ def _merge_records(bundle: Bundle, stream_name: str, stream: Stream) -> None:
             bundle.alterations.append(f"record {record.agent}:{record.sequence} differs between streams")
 
 
-def _has_gap(bundle: Bundle, agent: int) -> bool:
+def _has_gap(bundle: Bundle, agent: int, last_type_name: str = "Sealed") -> bool:
     sequences = sorted(sequence for record_agent, sequence in bundle.records if record_agent == agent)
     is_gapless = bool(sequences) and sequences == list(range(len(sequences)))
-    return not is_gapless or bundle.records[agent, sequences[-1]].type_name != "Sealed"
+    return not is_gapless or bundle.records[agent, sequences[-1]].type_name != last_type_name

@@ -1,56 +1,10 @@
 """P3: a verdict follows a quiet window, and never changes."""
 
-import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 from http import HTTPStatus
 
-from audit.checker.clocks import is_certainly_before
 from audit.checker.history import CLOCK_TOLERANCE_S, History, ResourceRead, Run
-
-LATE_ATTEMPT_CAUSE = "the quiet window restarted after another agent had committed the seal"
-LATE_ATTEMPT_REASONS = {"harness-failed", "evidence-incomplete"}
-
-
-def _measure_final_silences(run: Run) -> dict[int, list[float]]:
-    """Returns, for each sealed agent with attempts, the seconds between its last two attempts and its seal."""
-    return {
-        seal.agent: [(end - start) / 1e9 for start, end in itertools.pairwise([*times[-2:], seal.time_ns])]
-        for seal in run.bundle.find_records("Sealed")
-        if (times := run.bundle.find_attempt_times(seal.agent))
-    }
-
-
-def _has_attempt_before_window_end(run: Run, late_agents: set[int]) -> bool:
-    """Returns whether the last attempt of any of `late_agents` certainly preceded the end of some agent's window."""
-    times = {seal.agent: run.bundle.find_attempt_times(seal.agent) for seal in run.bundle.find_records("Sealed")}
-    late_times = {agent: times[agent].pop() for agent in late_agents}
-    window_ns = run.workload.quiet_window_s * 10**9
-    return any(
-        is_certainly_before(run.bundle, agent, time_ns, other_agent, other_times[-1] + window_ns)
-        for agent, time_ns in late_times.items()
-        for other_agent, other_times in times.items()
-        if other_times
-    )
-
-
-def find_agents_with_late_attempt(run: Run) -> set[int]:
-    """Returns the agents whose last attempt can have arrived between their confirmation and their commit of the seal.
-
-    Such an attempt follows a full quiet window of every agent. No new window follows it, which its agent and the
-    verdict must report. It explains no other `HarnessFailed` record, and no other reason for `runner_blocked`.
-    """
-    if run.outcome not in ("runner_blocked", "fail") or run.find_reasons("runner_blocked") != LATE_ATTEMPT_REASONS:
-        return set()
-    agents = {
-        agent
-        for agent, silences_s in _measure_final_silences(run).items()
-        if agent != 0 and silences_s[0] >= run.workload.quiet_window_s > silences_s[-1]
-    }
-    failures = {(record.agent, record.event["cause"]) for record in run.bundle.find_records("HarnessFailed")}
-    is_recorded = failures == {(agent, LATE_ATTEMPT_CAUSE) for agent in agents}
-    is_committed = any(seal.agent == 0 for seal in run.bundle.find_records("Sealed"))
-    return agents if is_recorded and is_committed and not _has_attempt_before_window_end(run, agents) else set()
 
 
 def _needs_quiet_window(history: History, run: Run) -> bool:
@@ -64,7 +18,7 @@ def _list_sent_times(run: Run) -> list[float]:
 
 
 def check_quiet_window(history: History, run: Run) -> Iterator[str]:
-    sent_times = _list_sent_times(run)[len(find_agents_with_late_attempt(run)) :]
+    sent_times = _list_sent_times(run)
     if not sent_times or not _needs_quiet_window(history, run):
         return
     calls = (call for deployment in run.list_retained_deployments() for call in deployment.calls)
@@ -77,9 +31,11 @@ def check_quiet_window(history: History, run: Run) -> Iterator[str]:
 def check_recorded_quiet_window(history: History, run: Run) -> Iterator[str]:
     if not _needs_quiet_window(history, run):
         return
-    for agent, silences_s in _measure_final_silences(run).items():
-        if silences_s[-1] < run.workload.quiet_window_s and agent not in find_agents_with_late_attempt(run):
-            yield f"agent {agent} recorded its seal {silences_s[-1]:.3f} s after an attempt"
+    for seal in run.bundle.find_records("Sealed") + run.bundle.find_final_confirmations():
+        if times_ns := run.bundle.find_attempt_times(seal.agent):
+            silence_s = (seal.time_ns - times_ns[-1]) / 1e9
+            if silence_s < run.workload.quiet_window_s:
+                yield f"agent {seal.agent} recorded its seal {silence_s:.3f} s after an attempt"
 
 
 def check_hosts_outlive_quiet_window(_history: History, run: Run) -> Iterator[str]:

@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from audit.checker.finality import find_agents_with_late_attempt
 from audit.checker.history import History, Run
 from audit.client.submission import Workload
 
@@ -48,8 +47,7 @@ def check_seed_fixes_execution(history: History) -> Iterator[str]:
 def check_seed_fixes_outcome(history: History) -> Iterator[str]:
     outcomes: dict[tuple[Workload, int], dict[str, str]] = defaultdict(dict)
     for run in history.runs:
-        is_blocked_by_late_attempt = run.outcome == "runner_blocked" and find_agents_with_late_attempt(run)
-        if not history.may_be_aborted(run) and not is_blocked_by_late_attempt:
+        if not history.may_be_aborted(run):
             outcomes[run.workload, run.submission.seed][run.outcome] = run.run_id
     for (workload, seed), run_ids in outcomes.items():
         if len(run_ids) > 1:

@@ -47,6 +47,13 @@ class BundleTest(unittest.TestCase):
             write_bundle(self.directory, [[first_record, SEALED]], agent_count=2, cell_agent_count=cell_agent_count)
             self.assertEqual(defect_count, len(read_bundle(self.directory).defects))
 
+    def test_accepts_final_confirmation_only_of_cell_agent_without_gap(self):
+        confirmation = encode_event(1, "SealConfirmed")
+        for first_record, cell_agent_count, defect_count in ((FIRST, 1, 0), (FIRST, 0, 2), (b"", 1, 2)):
+            batches = [[first_record + confirmation]]
+            write_bundle(self.directory, batches, is_closed=False, cell_agent_count=cell_agent_count)
+            self.assertEqual(defect_count, len(read_bundle(self.directory).defects))
+
     def test_reports_changed_byte(self):
         self.stream_path.write_bytes(self.stream_path.read_bytes().replace(b"Sealed", b"Healed"))
         self.assert_alteration("checksum")

@@ -4,7 +4,6 @@ from dataclasses import replace
 from pathlib import Path
 
 from audit.checker.checks import DEPLOYMENT_CHECKS, HISTORY_CHECKS, RUN_CHECKS
-from audit.checker.finality import LATE_ATTEMPT_CAUSE
 from audit.checker.history import Probe, ProbeTopic, ResourceRead, Round
 from audit.checker.stream_reader import EvidenceRecord
 from audit.engine.settings import Guarantee, Variant
@@ -36,30 +35,12 @@ class ChecksTest(HistoryTestCase):
         self.history.runs.append(run)
         return run
 
-    def add_attempt_at_seal(self, run, agent, silence_s=QUIET_WINDOW_S):
+    def add_attempt_at_seal(self, run, agent, silence_s=QUIET_WINDOW_S, type_name="Sealed"):
         """Adds two retries that are `silence_s` apart, and a seal of `agent` at the time of the second."""
         for time_s in (0, silence_s):
             add_stored_effect(run, build_effect_call(0, "first-0", EFFECT_TIME + time_s), agent, time_s)
             run.verdict["counts"]["effects"] -= 1
-        add_event(run, "Sealed", {}, agent, silence_s)
-        add_event(run, "HarnessFailed", {"cause": LATE_ATTEMPT_CAUSE}, agent, silence_s)
-        run.verdict["requirements"] += [
-            build_requirement("bounded-redelivery", "runner_blocked", "evidence-incomplete"),
-            build_requirement("evidence-complete", "runner_blocked", "harness-failed"),
-        ]
-
-    def add_clock_markers(self, run, offset_ms, round_trip_ms=2, epochs=(1, 1), age_s=0):
-        """Adds a poll of two agents, `age_s` before their seals. Agent 1's clock is `offset_ms` ahead of agent 0's."""
-        agent_ns = (QUIET_WINDOW_S - age_s) * 10**9
-        for agent, epoch in enumerate(epochs):
-            sent_ns = 10**12 + agent_ns - agent * offset_ms * 10**6
-            times = {"sentNs": sent_ns, "agentNs": agent_ns, "receivedNs": sent_ns + round_trip_ms * 10**6}
-            add_event(run, "ClockMarker", {"epoch": epoch} | times, agent)
-
-    def add_run_with_late_attempt(self):
-        run = self.add_runner_blocked_run()
-        self.add_attempt_at_seal(run, agent=1)
-        return run
+        add_event(run, type_name, {}, agent, silence_s)
 
     def add_repeat(self, guarantee, logical_id="w/0"):
         change_workload(self.passed, guarantee=guarantee)
@@ -364,64 +345,16 @@ class ChecksTest(HistoryTestCase):
         self.add_attempt_at_seal(self.passed, agent=1)
         self.assert_violations("check_quiet_window", "check_recorded_quiet_window")
 
-    def test_accepts_runner_blocked_after_attempt_between_commits(self):
-        self.add_clock_markers(self.add_run_with_late_attempt(), offset_ms=-3)
-        self.assert_violations()
-
-    def test_accepts_fail_after_attempt_between_commits(self):
-        self.add_attempt_at_seal(self.failed, agent=1)
-        self.add_clock_markers(self.failed, offset_ms=-3)
-        self.assert_violations()
-
-    def test_reports_runner_blocked_after_attempt_within_quiet_window_of_agent_0(self):
-        self.add_clock_markers(self.add_run_with_late_attempt(), offset_ms=3)
+    def test_reports_runner_blocked_after_attempt_between_commits(self):
+        self.add_attempt_at_seal(self.add_runner_blocked_run(), agent=1)
         self.assert_violations(*QUIET_WINDOW_CHECKS, *OUTCOME_CHECKS)
 
-    def test_orders_attempt_and_window_end_by_shortest_round_trip(self):
+    def test_reports_fail_after_attempt_between_commits(self):
         self.add_attempt_at_seal(self.failed, agent=1)
-        self.add_clock_markers(self.failed, offset_ms=3, round_trip_ms=4)
-        self.assert_violations()
-        for round_trip_ms in (2, 50):
-            self.add_clock_markers(self.failed, offset_ms=3, round_trip_ms=round_trip_ms)
         self.assert_violations(*QUIET_WINDOW_CHECKS)
 
-    def test_accepts_attempt_within_clock_drift_of_window_end(self):
-        self.add_clock_markers(self.add_run_with_late_attempt(), offset_ms=3, age_s=QUIET_WINDOW_S)
-        self.assert_violations()
-
-    def test_does_not_compare_clock_markers_of_different_epochs(self):
-        self.add_clock_markers(self.add_run_with_late_attempt(), offset_ms=3, epochs=(1, 2))
-        self.assert_violations()
-
-    def test_reports_attempt_at_seal_without_commit_of_agent_0(self):
-        del self.add_run_with_late_attempt().bundle.records[SEAL_ID]
-        self.assert_violations(*QUIET_WINDOW_CHECKS, *OUTCOME_CHECKS)
-
-    def test_reports_reason_that_late_attempt_does_not_explain(self):
-        requirement = build_requirement("race-control", "runner_blocked", "control-race-missed")
-        self.add_run_with_late_attempt().verdict["requirements"].append(requirement)
-        self.assert_violations(*QUIET_WINDOW_CHECKS, *OUTCOME_CHECKS)
-
-    def test_accepts_attempt_between_confirmation_and_commit_of_agent_0(self):
-        run = self.add_run_with_late_attempt()
-        run.bundle.records[SEAL_ID] = EvidenceRecord(*SEAL_ID, (QUIET_WINDOW_S + 1) * 10**9, "Sealed", {})
-        self.add_clock_markers(run, offset_ms=-3)
-        self.assert_violations()
-
-    def test_reports_late_attempt_without_failure_record_of_its_agent(self):
-        run = self.add_run_with_late_attempt()
-        _, failure = run.bundle.records.popitem()
-        self.assert_violations(*QUIET_WINDOW_CHECKS, *OUTCOME_CHECKS)
-        add_event(run, "HarnessFailed", failure.event, agent=0)
-        self.assert_violations(*QUIET_WINDOW_CHECKS, *OUTCOME_CHECKS)
-
-    def test_reports_failure_that_late_attempt_does_not_explain(self):
-        add_event(self.add_run_with_late_attempt(), "HarnessFailed", {"cause": "the disk is full"}, agent=1)
-        self.assert_violations(*QUIET_WINDOW_CHECKS, *OUTCOME_CHECKS)
-
-    def test_reports_late_attempt_that_verdict_omits(self):
-        self.add_attempt_at_seal(self.failed, agent=1)
-        self.failed.verdict["requirements"].pop()
+    def test_reports_final_confirmation_without_quiet_window(self):
+        self.add_attempt_at_seal(self.passed, agent=1, type_name="SealConfirmed")
         self.assert_violations(*QUIET_WINDOW_CHECKS)
 
     def test_reports_blocked_after_attempt_between_commits(self):
@@ -430,10 +363,6 @@ class ChecksTest(HistoryTestCase):
         self.failed.agents = ["a2"]
         self.add_attempt_at_seal(self.blocked, agent=1)
         self.assert_violations(*QUIET_WINDOW_CHECKS)
-
-    def test_reports_violation_hidden_by_late_attempt(self):
-        change_workload(self.add_run_with_late_attempt(), variant=Variant.LOST_EFFECT)
-        self.assert_violations("check_expected_outcome")
 
     def test_reports_seal_of_agent_0_that_attempt_did_not_abort(self):
         self.add_attempt_at_seal(self.failed, agent=0)
