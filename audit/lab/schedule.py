@@ -117,13 +117,13 @@ class Schedule:
             newer_node = generator.choice(self._lab.shards[0])
             self._injector.wait_until_recovered([newer_node])
             newer_node.save_snapshot("newer")
-            # As in the manual, the disk returns only after the restored lab has run and reported the rollback.
-            run_concurrently(restore_shard, partial(self._prober.probe_rollback, run_id))
-            self._return_newer_disk(newer_node, order, generator)
-            self._prober.probe_recovery()
+            run_concurrently(restore_shard, partial(self._return_newer_disk, newer_node, order, run_id))
         run_concurrently(restore_shard, partial(self._prober.probe_and_accept_rollback, run_id))
 
-    def _return_newer_disk(self, newer_node: Node, order: StartOrder, generator: random.Random) -> None:
+    def _return_newer_disk(self, newer_node: Node, order: StartOrder, run_id: str) -> None:
+        """Follows the manual: the disk returns only after the restored lab has run and reported the rollback."""
+        self._prober.probe_rollback(run_id)
+        generator = self._create_generator("rolling-restart")
         nodes = self._lab.shards[0] + self._lab.coordinators
         other_nodes = [node for node in nodes if node is not newer_node]
         groups = {
@@ -149,6 +149,7 @@ class Schedule:
             if group is not groups[-1]:
                 time.sleep(START_INTERVAL_S)
         self._injector.wait_until_recovered(nodes)
+        self._prober.probe_recovery()
 
     def _run_round(self, submissions: list[Submission], *fault_tasks: Callable[[], None]) -> None:
         def run_submissions() -> None:
