@@ -14,9 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -30,10 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CommandSenderTest {
     private final Vertx vertx = VertxRuntime.createVertx(1);
     private final AtomicReference<Command> commandBeforeRetry = new AtomicReference<>();
-    // The client repeats a command whose reply is late, so a set counts each one once.
-    private final Set<Command> heldListings = ConcurrentHashMap.newKeySet();
     private final AtomicLong listingRequestCount = new AtomicLong();
-    private final AtomicLong renewalRequestCount = new AtomicLong();
     private final CompletableFuture<Void> listingRelease = new CompletableFuture<>();
     private RegistryState state;
     private RegistryClient client;
@@ -47,10 +42,7 @@ class CommandSenderTest {
         server.addRoute(Command.ENDPOINT, command -> {
             if (command instanceof Command.ListEntries) {
                 listingRequestCount.incrementAndGet();
-                heldListings.add(command);
                 listingRelease.join();
-            } else if (command instanceof Command.RenewEpoch) {
-                renewalRequestCount.incrementAndGet();
             }
             return applyCommand(command);
         });
@@ -105,10 +97,11 @@ class CommandSenderTest {
                 .mapToObj(index -> CompletableFuture.supplyAsync(
                         () -> client.listDocuments("prefix" + index).count(), Thread::startVirtualThread))
                 .toList();
-        await().during(Duration.ofMillis(300))
-                .until(() -> heldListings.size() == CommandSender.MAX_CONCURRENT_COMMANDS);
+        // This outlasts the client's wait for a response, after which it tries the other members.
+        await().during(Duration.ofSeconds(1))
+                .until(() -> listingRequestCount.get() == CommandSender.MAX_CONCURRENT_COMMANDS);
 
-        assertThat(client.renewEpoch(1).renewalCount()).isBetween(1L, renewalRequestCount.get());
+        assertThat(client.renewEpoch(1).renewalCount()).isOne();
         listingRelease.complete(null);
         assertThat(listings).map(CompletableFuture::join).containsOnly(0L);
     }
