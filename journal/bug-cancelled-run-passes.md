@@ -21,3 +21,16 @@ Both are writes of one document under one epoch, so a successor reads the same o
 The audit allowed a pass after a cancellation in the second half of the quiet window, and now allows none.
 
 **Cost.** None in speed or format.
+
+## Its verdict counted no effect
+
+**Found by** the audit's round `cancellations`, in both runs that it cancelled in `judging`. The signed verdict had 0 effects, 0 attempts and no scenario, but the evidence had 1,700 effects.
+`verify` said that the lab had not judged the evidence.
+
+**Cause.** The replacement was built like the verdict of an abandoned judgment, from the plan alone.
+
+**Fix.** It keeps the counts and the coverage of the pass that it replaces. `verify` judges the evidence again, and rejects such a verdict over evidence that does not pass.
+Exempting the verdict in the audit was rejected: every acknowledged attempt must be in the counts.
+
+**Tests.** `CoordinatorTakeoverTest.shouldNotPassRunThatIsCancelledAfterItsSeal` and `RunVerifierTest.shouldRejectCancellationThatHidesAFailure`. The audit's `check_effect_counts` and
+`check_scenario_counts` fired before the fix, and not after it.

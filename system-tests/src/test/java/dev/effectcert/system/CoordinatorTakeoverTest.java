@@ -89,6 +89,8 @@ class CoordinatorTakeoverTest {
 
             assertThat(verdict.outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
             assertThat(verdict.summary()).contains("cancelled");
+            assertThat(verdict.counts().effects()).isEqualTo(verdict.counts().steps());
+            assertThat(verdict.coverage().scenarios()).isNotEmpty();
         }
         CommandProcess.runCommand(directory, "verify out", 0);
     }

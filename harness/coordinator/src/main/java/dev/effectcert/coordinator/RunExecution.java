@@ -160,7 +160,7 @@ public final class RunExecution implements AutoCloseable {
         files.saveEvidence(evidence);
         timer.finishStep("archive");
         if (verdict.outcome() == Outcome.PASS && (files.isCancelled() || driver.isCancelled())) {
-            verdict = UnjudgedVerdict.createCancelled(evidence);
+            verdict = UnjudgedVerdict.createCancelled(verdict);
         }
         registry.publishVerdict(
                 context.epoch(),

@@ -6,6 +6,7 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.UnsupportedVersionException;
 import dev.effectcert.verdict.Judge;
+import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -111,10 +112,8 @@ public final class RunVerifier {
     /** Returns the verdict of today's rules, or null if {@code stored} judged nothing. */
     private @Nullable Verdict checkVerdict(Verdict stored, Certificate certificate, Bundle evidence) {
         RunOutput.checkScheduleDigest(evidence, stored.scheduleDigest());
-        // Evidence that exhausted the heap of several coordinators would probably exhaust this one too.
-        boolean isAbandoned = UnjudgedVerdict.isAbandoned(stored);
-        Verdict judged = (isAbandoned ? UnjudgedVerdict.createAbandoned(evidence) : Judge.judgeEvidence(evidence))
-                .withTotalMs(stored.timings().totalMs());
+        Verdict judged =
+                reproduceVerdict(stored, evidence).withTotalMs(stored.timings().totalMs());
         List<String> fields = VerdictComparison.listContradictedFields(stored, judged);
         if (!fields.isEmpty()) {
             problems.add(
@@ -123,7 +122,18 @@ public final class RunVerifier {
         } else if (!certificate.matchesVerdict(stored, evidence.getRun())) {
             problems.add(RunOutput.CERTIFICATE_FILE + " states an outcome or settings that differ from the evidence");
         }
-        return isAbandoned ? null : judged;
+        return UnjudgedVerdict.isAbandoned(stored) && !UnjudgedVerdict.isCancelled(stored) ? null : judged;
+    }
+
+    private static Verdict reproduceVerdict(Verdict stored, Bundle evidence) {
+        if (UnjudgedVerdict.isCancelled(stored)) {
+            Verdict judged = Judge.judgeEvidence(evidence);
+            return judged.outcome() == Outcome.PASS ? UnjudgedVerdict.createCancelled(judged) : judged;
+        }
+        // Evidence that exhausted the heap of several coordinators would probably exhaust this one too.
+        return UnjudgedVerdict.isAbandoned(stored)
+                ? UnjudgedVerdict.createAbandoned(evidence)
+                : Judge.judgeEvidence(evidence);
     }
 
     private byte[] readFile(String name) throws IOException {

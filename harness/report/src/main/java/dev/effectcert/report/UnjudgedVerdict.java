@@ -31,14 +31,36 @@ public final class UnjudgedVerdict {
                 "judging this run timed out, or ended several coordinators in a row; their heap may be too small");
     }
 
-    /** Returns the verdict that replaces a pass if the run was cancelled too late for {@code evidence} to show it. */
-    public static Verdict createCancelled(Bundle evidence) {
-        return createVerdict(
-                evidence.getRun(),
-                evidence.getPlan(),
-                evidence.getDigest(),
+    /** Withdraws the results of {@code judged}, whose run was cancelled after its seal. Its counts and coverage remain true. */
+    public static Verdict createCancelled(Verdict judged) {
+        return new Verdict(
+                judged.formatVersion(),
+                judged.rulesVersion(),
+                Outcome.RUNNER_BLOCKED,
+                judged.guarantee(),
                 "The outcome is runner_blocked, because the run was cancelled.",
-                "the run was cancelled before its verdict was published");
+                false,
+                judged.runId(),
+                judged.engine(),
+                judged.harnessVersion(),
+                judged.profile(),
+                judged.seed(),
+                judged.buildDigest(),
+                judged.scheduleDigest(),
+                judged.evidenceDigest(),
+                listUnjudgedRows("the run was cancelled before its verdict was published"),
+                null,
+                judged.counts(),
+                judged.coverage(),
+                judged.detectionPower(),
+                judged.labStalls(),
+                judged.programs(),
+                judged.timings());
+    }
+
+    /** Returns whether {@code verdict} claims to be one of {@link #createCancelled}. Only the judge measures stalls. */
+    static boolean isCancelled(Verdict verdict) {
+        return isAbandoned(verdict) && verdict.labStalls() != null;
     }
 
     /** Returns whether {@code verdict} claims to be one of {@link #createAbandoned} or {@link #createCancelled}. The judge never skips every row. */
@@ -49,9 +71,6 @@ public final class UnjudgedVerdict {
 
     public static Verdict createVerdict(
             RunDescription run, Plan plan, String evidenceDigest, String summary, String cause) {
-        List<RequirementResult> requirements = Arrays.stream(Requirement.values())
-                .map(id -> new RequirementResult(id, Status.RUNNER_BLOCKED, Reason.NOT_JUDGED, cause, 0, List.of()))
-                .toList();
         return new Verdict(
                 Verdict.FORMAT_VERSION,
                 Verdict.RULES_VERSION,
@@ -67,7 +86,7 @@ public final class UnjudgedVerdict {
                 run.buildDigest(),
                 plan.computeScheduleDigest(),
                 evidenceDigest,
-                requirements,
+                listUnjudgedRows(cause),
                 null,
                 new Verdict.Counts(run.profile().hosts(), run.profile().workflows(), plan.getStepCount(), 0, 0, 0, 0),
                 new Coverage(
@@ -87,5 +106,11 @@ public final class UnjudgedVerdict {
                 null,
                 null,
                 new Verdict.RunTimings(0, 0, 0));
+    }
+
+    private static List<RequirementResult> listUnjudgedRows(String cause) {
+        return Arrays.stream(Requirement.values())
+                .map(id -> new RequirementResult(id, Status.RUNNER_BLOCKED, Reason.NOT_JUDGED, cause, 0, List.of()))
+                .toList();
     }
 }

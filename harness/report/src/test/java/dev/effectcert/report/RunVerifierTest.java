@@ -94,6 +94,14 @@ class RunVerifierTest {
     }
 
     @Test
+    void shouldRejectCancellationThatHidesAFailure() throws IOException {
+        RunOutput.writeFiles(
+                directory, UnjudgedVerdict.createCancelled(verdict).encodeJson(), SampleRun.KEY, SampleRun.COMMANDS);
+
+        assertThat(listProblems()).singleElement().asString().contains("differing fields: [outcome");
+    }
+
+    @Test
     void shouldRejectOtherOutcomeUnderSummaryOfAbandonedJudgment() throws IOException {
         Verdict abandoned = UnjudgedVerdict.createAbandoned(RunOutput.openEvidence(directory));
         String json = new String(abandoned.encodeJson(), StandardCharsets.UTF_8)
