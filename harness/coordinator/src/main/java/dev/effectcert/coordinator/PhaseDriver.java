@@ -8,6 +8,7 @@ import dev.effectcert.protocol.config.Durations;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
  */
 final class PhaseDriver {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MIN_CELL_AGENT_TIMEOUT = Duration.ofSeconds(5);
     // Agents give up on an engine after a few progress timeouts, so this many without a change mean a hung agent.
     private static final int PROGRESS_TIMEOUTS_PER_STALL = 10;
 
@@ -31,7 +33,9 @@ final class PhaseDriver {
     private volatile boolean isCancelled;
     private volatile boolean isSkipRequested;
     private boolean isSkipSent;
+    private boolean isPastDrainDeadline;
     private long lastPollNs = System.nanoTime();
+    private long commonOutageEndNs = System.nanoTime();
     /** Whether a pause or an outage of the lab may have restarted a quiet window. */
     private boolean isQuietDisturbed;
 
@@ -130,18 +134,19 @@ final class PhaseDriver {
         if (seals.isEmpty()) {
             Duration elapsed = Collections.min(
                     pollAgents().stream().map(Progress::phaseElapsed).toList());
-            seals = awaitSeal(protocol, plan.getDrainDeadline().minus(elapsed), /* mayDropAgents= */ true);
+            seals = awaitSeal(protocol, plan.getDrainDeadline().minus(elapsed));
         }
         if (seals.isEmpty()) {
+            isPastDrainDeadline = true;
             agents.sendToAll(agent -> agent.getClient().passDrainDeadline());
-            seals = awaitSeal(protocol, plan.getDrainDeadline().plus(agents.timeout()), /* mayDropAgents= */ false);
+            seals = awaitSeal(protocol, plan.getDrainDeadline().plus(agents.timeout()));
         }
         return seals.orElseThrow(
                 () -> new RunAbortedException("the quiet window did not accrue although every host was stopped"));
     }
 
     /** Returns empty unless a quiet window that begins within {@code startTimeout} lasts until the seal. */
-    private Optional<List<StreamSeal>> awaitSeal(SealProtocol protocol, Duration startTimeout, boolean mayDropAgents)
+    private Optional<List<StreamSeal>> awaitSeal(SealProtocol protocol, Duration startTimeout)
             throws InterruptedException {
         long startNs = System.nanoTime();
         while (true) {
@@ -154,7 +159,7 @@ final class PhaseDriver {
             if (elapsed.minus(accrued).compareTo(startTimeout) > 0) {
                 List<Integer> lateAgents = selectAgents(
                         progress, agent -> elapsed.minus(agent.quietAccrued()).compareTo(startTimeout) > 0);
-                if (mayDropAgents && isQuietDisturbed && cellAgents.areCellAgents(lateAgents)) {
+                if (!isPastDrainDeadline && isQuietDisturbed && cellAgents.areCellAgents(lateAgents)) {
                     // If the engine is the cause, it misses the deadline again after the others have repeated the
                     // experiments.
                     throw new RunAbortedException(
@@ -177,7 +182,15 @@ final class PhaseDriver {
         if (isCancelled) {
             throw new RunAbortedException("the run was cancelled");
         }
-        List<Progress> progress = agents.callAll(AgentHandle::pollProgress);
+        int hostAgentCount = (int) agents.agents().stream()
+                .filter(agent -> !cellAgents.isCellAgent().test(agent.getIndex()))
+                .count();
+        List<Progress> progress =
+                new ArrayList<>(agents.selectRange(0, hostAgentCount).callAll(AgentHandle::pollProgress));
+        Duration cellTimeout = computeCellAgentTimeout(progress.getFirst());
+        progress.addAll(new AgentGroup(
+                        agents.agents().subList(hostAgentCount, agents.agents().size()), cellTimeout)
+                .callAll(AgentHandle::pollProgress));
         // A canary comes every so often, so a delay of less than canaryLapse can already make it lapse.
         Duration harmlessDelay = plan.getProfile().windows().canaryLapse().dividedBy(2);
         isQuietDisturbed |= measureSince(lastPollNs).compareTo(harmlessDelay) > 0
@@ -192,7 +205,7 @@ final class PhaseDriver {
             }
             checkTimeout(
                     agent.witnessUnavailable(),
-                    agents.timeout(),
+                    index < hostAgentCount ? agents.timeout() : cellTimeout,
                     "no majority of witness nodes stored a record",
                     List.of(agents.agents().get(index).getIndex()));
         }
@@ -205,6 +218,20 @@ final class PhaseDriver {
                 .filter(index -> condition.test(progress.get(index)))
                 .mapToObj(index -> agents.agents().get(index).getIndex())
                 .toList();
+    }
+
+    /**
+     * An outage of {@code barrierTimeout} can expire the harness's own waits in the cells, which blocks the run if their agent returns.
+     * So such an agent is dropped then, unless the first agent has just had an outage of the witness too.
+     */
+    private Duration computeCellAgentTimeout(Progress firstAgent) {
+        Duration barrierTimeout = plan.getProfile().windows().barrierTimeout();
+        Duration timeout = Collections.min(
+                List.of(agents.timeout(), Collections.max(List.of(barrierTimeout, MIN_CELL_AGENT_TIMEOUT))));
+        if (firstAgent.witnessUnavailable().compareTo(timeout.dividedBy(2)) > 0) {
+            commonOutageEndNs = System.nanoTime() + timeout.toNanos();
+        }
+        return isPastDrainDeadline || System.nanoTime() - commonOutageEndNs < 0 ? agents.timeout() : timeout;
     }
 
     private Duration computeStallTimeout() {

@@ -275,6 +275,16 @@ class PhaseDriverTest {
         assertThat(first.droppedAgents).containsExactly(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldDropCellAgentBeforeOutageTimeoutOnlyIfTheOutageIsItsOwn(boolean isCommon) throws Exception {
+        isSecondCellAgent = true;
+        second.witnessUnavailable = Duration.ofSeconds(20);
+        first.witnessUnavailable = isCommon ? second.witnessUnavailable : Duration.ZERO;
+
+        assertThat(createDriver(Duration.ofMinutes(5)).driveToSeal()).hasSize(isCommon ? 2 : 1);
+    }
+
     @Test
     void shouldDropCellAgentWhosePauseOutlastsTheDrainDeadline() throws Exception {
         isSecondCellAgent = true;
