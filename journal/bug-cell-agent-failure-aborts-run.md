@@ -13,7 +13,25 @@
 **Tests.** Four in `PhaseDriverTest`, and `CellAgentFaultTest`. `CoordinatorTakeoverTest` now also changes the coordinator in the stage `experiments`.
 Five real runs with eight such agents failed one of them in each of `starting`, `hosts`, `races`, `scenarios`, `load`, `experiments`, `quiet` and `judging`: by a kill, a pause, and a partition from the witnesses, from agent 0 and from every node. All passed.
 
-**Still open.** No agent can be dropped once agent 0 has committed the seal or passed the drain deadline, because agent 0 can no longer record that or repeat anything. A failure in the milliseconds between the two commits gives
-`runner_blocked` and a rerun (`PhaseDriverTest.knownIssueCellAgentLostAfterTheDecisionToSealAbortsTheRun`). Committing such agents first would keep them from repeating another's experiments if agent 0 then refuses.
-
 **Cost.** A pause in `quiet` that outlasts the drain deadline repeats that agent's experiments.
+
+## After the decision to seal
+
+Agent 0 can then neither record a drop nor repeat anything, so a failure between the two commits gave `runner_blocked`. Now the agent's
+[confirmation](bug-attempt-between-confirmation-and-commit.md) is durable, with every record before it, and nothing is acknowledged after it. The coordinator fences the streams, and
+the judge takes a final `SealConfirmed` of such an agent for its seal. Its cells count in full, so an unjustified repeat there fails.
+
+`CellAgentFaultTest.shouldPassWithoutAgentThatIsLostAfterTheDecisionToSeal` kills the real agent in place of its commit. `DroppedAgentTest.shouldJudgeAgentWhoseRecordsEndWithItsConfirmation` has the twins.
+
+## An outage below `outageTimeout`
+
+An independent test cut such an agent off for 40 s, or paused it for 20 s, and a correct engine was `runner_blocked`. The harness's own waits had expired in its cells, and the agent returned with those findings.
+
+It is now dropped after `barrierTimeout`, the length from which the judge blames a stall, and at least 5 s. An outage of the witness that agent 0 shares still has `outageTimeout`.
+Discarding those findings in the judge was rejected: it would need a rule for each checker, and could hide an engine's own. The test is `PhaseDriverTest.shouldDropCellAgentBeforeOutageTimeoutOnlyIfTheOutageIsItsOwn`.
+The cost is that a silence of 5 to 10 s repeats all of that agent's experiments.
+
+## Still open
+
+No agent is dropped after the drain deadline, because the hosts that would repeat its experiments are stopped. Such a run cannot pass, but the failure turns its `blocked`, or a `fail` that needs complete evidence,
+into `runner_blocked` and a rerun (`PhaseDriverTest.knownIssueCellAgentLostAfterTheDrainDeadlineAbortsTheRun`).

@@ -10,3 +10,5 @@ A resend is the lab's if the lab's noise alone explains it.
 **Rejected.** As an `AgentStalled` it would restart the quiet window, discard experiments and void a slow store, although the harness kept observing.
 
 **Tests.** `DiskProbeTest`, `LabStallTest`. **Cost:** up to four fsyncs a second for each run and agent. An engine that saturates the disk itself gets `runner_blocked`, not `blocked`.
+
+Its time is now [deducted from the quiet window](bug-hung-store-quiet.md), since an engine that cannot commit is silent.

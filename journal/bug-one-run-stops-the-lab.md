@@ -28,3 +28,12 @@ An interrupt now resets the count of the plan, the judge and the report, unless 
 
 **Cost.** Five more registry writes a run, two of them before the publication. A judgment that timed out keeps its thread until the coordinator restarts. The heap is not reserved, so runs
 that fit one by one can still exhaust it together. The counters' document has format 2, and 1 still opens.
+
+## Evidence larger than the heap (J50, D51)
+
+Counting bounded the crashes, but one run could still cause three with the provisional judge and three with the final one. Both grow while they read records, so `HeapLimitedEvidence` checks the heap there. Above 90% it
+collects, and if over 85% is live it ends the judgment with an error. The provisional judge is freed, and the final one is abandoned after three attempts, in the same process.
+
+A Python engine that sent 227 MiB of attempts in its cells, to a coordinator with 160 MiB, now ends no process, and is `runner_blocked`. The test is `HeapLimitedEvidenceTest`.
+
+The cost is that a judgment which needs the last 15% of the heap may be abandoned. Memory that is allocated after the reading, or by the report, is still bounded only by the counters.

@@ -22,3 +22,11 @@ Two real runs of the correct `effectively-once` variant, whose cell-only agent w
 scripted histories have reached the new rule. The audit's seed 502 was not run again.
 
 **Cost.** As with any loss, a defect that coincides with such a pause or hold passes unless it recurs. A correct engine is `runner_blocked` if its agent dies between a repeat and the record of another excuse, or stalls for less than a lease beside a repeat.
+
+## Losing the agent at every repeat
+
+To measure that cost, the cells of 12 passing real runs were cut just after each attempt of a step that had been repeated, and judged as those of a dropped agent. Of 1,371 cuts, 3 blocked the run. Each had a crash and then a withheld
+ack, and the crash's `AckAnomaly` was counted as the release of the later hold. Holds and releases are now matched in order, and those runs have no such cut (`DroppedAgentTest.shouldNotTakeAnEarlierAnomalyForTheReleaseOfAWithheldAck`).
+
+What remains has the same records for a correct and a broken engine. One host stalls unrecorded and loses its lease, the other keeps it, and the agent dies after the repeat. Likewise a stall of one of the agent's threads may or may not have delayed a renewal.
+Any outcome but `runner_blocked` would be a guess (`DroppedAgentTest.knownIssueUnjustifiedRepeatOnADroppedAgentDoesNotFail`).

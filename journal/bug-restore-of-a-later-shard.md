@@ -1,13 +1,16 @@
-# A restore of a later shard raises no alert (L4; open)
+# A restore of a later shard raised no alert (L4)
 
-**Found by** a reading of the receipts. It was not run on daemons.
+**Found by** a reading of the receipts.
 
-**How it shows.** If all three disks of a shard other than the first are restored, the streams of the runs since the backup exist only on the disks that were taken out. A download of such a run's
-evidence fails and names the stream, so no answer is wrong, and one newer disk refills its peers. But no metric and no command says so before, and the operator may discard that disk.
+**How it showed.** After a restore of all three disks of a shard other than the first, only a download of a later run's evidence failed. By then the operator may have discarded the newer disks. A shard that was removed from the config had the same effect.
 
-**Cause.** Complete streams are not archives, and nothing compares the finished runs with the shards' inventories.
+**Cause.** Complete streams are not archives, and nothing compared the judged runs with the shards.
 
-**No fix was built.** Counting such runs in `effectcert_archives_under_replicated` would keep it above 0 for ever once the disks are gone, and so block every later replacement of a witness. It needs a
-check of the seals against the inventories, and a way to accept the loss.
+**Fix.** The registry keeps the sizes of those streams, and `EvidenceMonitor` compares them with the replicas every 30 s and at each `lab recover`. A run that lacks a byte, or a shard, is counted in
+`effectcert_archives_under_replicated` and listed, until the disk or shard is back or the operator accepts the loss. A download names a shard that the config lacks.
 
-**Test.** `BundleStoreTest.knownIssueLostStreamsOfAFinishedRunRaiseNoMetric` is expected to fail.
+**Not chosen.** Stopping the lab, as for the registry: no verdict is at risk. Refusing a config with fewer shards: a destroyed shard could then never be removed. Checking only that a stream exists: a backup in mid-run has the beginning of each.
+
+**Test.** `LabRollbackTest.shouldReportTheEvidenceThatARestoreOfTheSecondShardLoses`.
+
+**Cost.** With several shards, one registry write a run, and three small calls for each stored stream in each pass. A run of 0.3.0 or earlier has no sizes, so only its missing streams are found. `lab recover` has the new kind `evidence`.

@@ -7,20 +7,21 @@
 
 **Cause.** One node's answer was enough, both to store a receipt and to conclude that none exists.
 
-**Fix.** `ReceiptQuorum`: before a publication and before a signature, the nodes that answered must be all coordinators, or a majority of the nodes outside the
-first shard that includes a coordinator. Any two such sets intersect. The first form keeps `lab up` and a lab with most agents down working, which is why
-[a plain majority](registry-rollback.md) had been rejected.
+**Fix.** `ReceiptQuorum`: each receipt must be on a coordinator, and if the registry can have been restored, every coordinator must answer. A restore stops a member, so it is ruled out if two members
+have been running since the run was queued. The same rule covers the marker of a run's start, so a restored run does not execute again while the nodes that know it are down.
 
-**The first version caused a regression**, which an independent test of the fix found: with two machines that each hold an agent and a coordinator, the loss of the first stopped
-every verdict. The quorum is now required only for a run that is older than the active coordinator's process. A coordinator that has run since the submission was sent any earlier receipt itself.
+| Earlier rule | What failed |
+|---|---|
+| Always all coordinators, or a majority of the other nodes | With two machines that each hold an agent and a coordinator, the loss of the first stopped every verdict |
+| That, only for a run older than the coordinator's process | A verdict signed during an outage was on no quorum. After a restore, the other nodes signed a second |
 
-**Tests.** `LabRollbackTest.shouldSignNoSecondVerdictWhileEveryNodeWithTheReceiptIsDown`, `ReceiptQuorumTest`.
+Both asked when the coordinator had started. It is the registry's start that says whether anything can be lost.
 
-**Cost.** While a coordinator is down and so are half of the nodes outside the first shard, the runs that are older than the active coordinator's process wait. The run's `problem` names the nodes.
+**Tests.** `LabRollbackTest.shouldSignNoSecondVerdictWhileEveryNodeWithTheReceiptIsDown` and `shouldSignNoSecondVerdictIfTheFirstWasSignedDuringAnOutage`, `ReceiptQuorumTest`.
 
-**What remains.** Keeping verdicts available gives up the strict intersection. A second verdict is still possible if the first was signed while no quorum was up, and after the restore only other nodes are up, or if the only coordinator
-that is up was running but unreachable during the first. Closing that would stop the lab on the loss of one machine.
+**Cost.** Once two witnesses of the first shard have restarted, as in an upgrade, the runs queued before need every coordinator. They wait, on their agents, until a missing one returns or
+is removed from the config. The run's `problem` names it.
 
-If the disks of the nodes that answer were restored or erased too, and the others are down, the lab's reachable state equals a state
-in which no verdict was ever signed. No rule can tell them apart without waiting for every node, and a restore of all nodes defeats that too.
-`RollbackDetectorTest.knownIssueRollbackOfEveryNodeGoesUndetected` shows it. `--accept-loss` also cannot bring back files that no disk holds.
+**What remains.** If the signing coordinator's disk was restored or erased too, and the other holders are down or restored, the lab's reachable state equals one
+in which no verdict was signed. Waiting for every node would let one dead agent stop the lab, and a restore of all nodes defeats that too
+(`RollbackDetectorTest.knownIssueRollbackOfEveryNodeGoesUndetected`). `--accept-loss` also cannot bring back files that no disk holds.

@@ -90,7 +90,7 @@ class FakeAgent implements AgentClient {
 
     @Override
     public List<Integer> dropAgents(List<Integer> agents) {
-        if (!isSealed && droppedAgents.addAll(agents) && enteredPhases.remove(Phase.QUIET)) {
+        if (!isSealed && !isDrainDeadlinePassed && droppedAgents.addAll(agents) && enteredPhases.remove(Phase.QUIET)) {
             pollsInPhase = 0;
         }
         return List.copyOf(droppedAgents);

@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.agent.api.Progress;
@@ -336,6 +337,17 @@ class PhaseDriverTest {
         };
 
         assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
+    }
+
+    @Test
+    void knownIssueCellAgentLostAfterTheDrainDeadlineAbortsTheRun() {
+        isSecondCellAgent = true;
+        first.isDrainDeadlinePassed = true;
+        second.failure = new Progress.Failure(Progress.Failure.Kind.HARNESS, "the disk is full");
+
+        assertThatThrownBy(() -> assertThatCode(createDriver()::driveToSeal).doesNotThrowAnyException())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContainingAll("RunAbortedException", "the disk is full");
     }
 
     private CellAgents createAgents(Duration timeout) {
