@@ -13,6 +13,7 @@ import dev.effectcert.experiment.fault.Breakpoints;
 import dev.effectcert.experiment.fault.FaultInjector;
 import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.race.Races;
+import dev.effectcert.experiment.run.BypassMonitor;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
@@ -44,6 +45,7 @@ final class PhaseRunner {
     private final Races races;
 
     private final LoadRunner load;
+    private final BypassMonitor bypassMonitor;
     private volatile Optional<String> proxyBypass = Optional.empty();
     private final Experiments experiments;
 
@@ -59,6 +61,7 @@ final class PhaseRunner {
         this.deployment = deployment;
         this.proxy = proxy;
         this.faultLog = faultLog;
+        bypassMonitor = new BypassMonitor(deployment, proxy);
         Recorder recorder = context.gateway().getRecorder();
         progress = new ProgressMonitor(
                 recorder::getTimeNs,
@@ -102,7 +105,8 @@ final class PhaseRunner {
             case SERVICE_RESTARTS -> throw new IllegalArgumentException("phase " + phase + " is not in Phase.SEQUENCE");
             case LOAD -> {
                 experiments.yieldToLoad();
-                runUnlessAbandoned(phase, load::runLoad);
+                runUnlessAbandoned(phase, () -> load.runLoad().or(this::findProxyBypass));
+                bypassMonitor.stopMonitoring();
             }
             case HEALING -> {
                 load.awaitFaultsHealed();
@@ -161,12 +165,18 @@ final class PhaseRunner {
         }
         progress.startPhase();
         progress.findAbandonCause()
-                .or(() -> proxyBypass)
+                .or(this::findProxyBypass)
                 .or(work)
                 .ifPresent(cause -> context.recordEvent(new PhaseAbandoned(phase, cause)));
     }
 
+    private Optional<String> findProxyBypass() {
+        proxyBypass = proxyBypass.or(bypassMonitor::findBypass);
+        return proxyBypass;
+    }
+
     private void runControls() {
+        bypassMonitor.startMonitoring(context.tasks());
         Waits.awaitResult(context.gateway().startCanaries());
         CompletableFuture<?> controlRaces = context.tasks().forkTask(this::runControlRaces);
         progress.startPhase();
@@ -175,7 +185,6 @@ final class PhaseRunner {
                         context.listOwnWorkflows(PlannedWorkflow.Purpose.CONTROL),
                         workflow -> workflows.runWorkflow(workflow.index()));
         Waits.awaitResult(controlRaces);
-        proxyBypass = deployment.findProxyBypass();
     }
 
     private void runControlRaces() {

@@ -149,6 +149,11 @@ public final class LinkProxy implements AutoCloseable {
         return links;
     }
 
+    /** Returns whether {@code port} has been the local port of one of this proxy's connections to a service or a host. */
+    public boolean hasUsedClientPort(int port) {
+        return sockets.hasUsedClientPort(port);
+    }
+
     public HostLinks getLinks(int host) {
         return Objects.requireNonNull(linksByHost.get(host), () -> "the links of host " + host + " are not open");
     }

@@ -19,11 +19,14 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Opens the loopback sockets of one proxy, and closes them together. Thread-safe. */
 final class LoopbackSockets implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+    private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
     private final Network network;
     private final ConnectionBudget.Account connections;
 
@@ -73,6 +76,10 @@ final class LoopbackSockets implements AutoCloseable {
         countConnection(openServerChannel(eventLoop, port, connection));
     }
 
+    boolean hasUsedClientPort(int port) {
+        return clientPorts.contains(port);
+    }
+
     private void countConnection(Channel channel) {
         connections.addConnection();
         var _ = channel.closeFuture().addListener(_ -> connections.removeConnection());
@@ -90,7 +97,12 @@ final class LoopbackSockets implements AutoCloseable {
         channels.add(connecting.channel());
         var _ = connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
-                connection.attachServer(new ChannelSocket((SocketChannel) connecting.channel()));
+                SocketChannel channel = (SocketChannel) connecting.channel();
+                // A channel that has been closed meanwhile has no address.
+                if (channel.localAddress() != null) {
+                    clientPorts.add(channel.localAddress().getPort());
+                }
+                connection.attachServer(new ChannelSocket(channel));
             } else {
                 connection.refuseClient();
             }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,10 +23,15 @@ import java.util.stream.Stream;
 public final class SocketTable {
     /** The local address, the remote address, the state, five other fields and the inode. */
     private static final Pattern ROW =
-            Pattern.compile("\\s*\\d+: \\w+:(\\w+) \\w+:(\\w+) (01|0A)(?:\\s+\\S+){5}\\s+(\\d+)");
+            Pattern.compile("\\s*\\d+: \\w+:(\\w+) \\w+:(\\w+) (\\w\\w)(?:\\s+\\S+){5}\\s+(\\d+)");
 
+    private static final String ESTABLISHED_STATE = "01";
+    private static final String TIME_WAIT_STATE = "06";
     private static final String LISTENING_STATE = "0A";
 
+    private record ClosedSocket(int localPort, int remotePort) {}
+
+    private final List<ClosedSocket> closedSockets = new ArrayList<>();
     private final Map<String, Integer> listeningPortsBySocket = new HashMap<>();
     private final Map<String, Integer> remotePortsBySocket = new HashMap<>();
 
@@ -53,14 +59,31 @@ public final class SocketTable {
         return findPorts(remotePortsBySocket, processDirectories);
     }
 
+    /** Returns the client ports of the connections to {@code serverPorts} that ended in the last minute, without a reset. */
+    public Set<Integer> findClosedClientPorts(Set<Integer> serverPorts) {
+        Set<Integer> ports = new TreeSet<>();
+        // The kernel keeps the socket of whichever end closed first.
+        for (ClosedSocket socket : closedSockets) {
+            if (serverPorts.contains(socket.remotePort())) {
+                ports.add(socket.localPort());
+            } else if (serverPorts.contains(socket.localPort())) {
+                ports.add(socket.remotePort());
+            }
+        }
+        return ports;
+    }
+
     private void addRow(String line) {
         Matcher row = ROW.matcher(line);
         if (row.lookingAt()) {
             String socket = "socket:[" + row.group(4) + "]";
-            if (row.group(3).equals(LISTENING_STATE)) {
-                listeningPortsBySocket.put(socket, HexFormat.fromHexDigits(row.group(1)));
-            } else {
-                remotePortsBySocket.put(socket, HexFormat.fromHexDigits(row.group(2)));
+            int localPort = HexFormat.fromHexDigits(row.group(1));
+            int remotePort = HexFormat.fromHexDigits(row.group(2));
+            switch (row.group(3)) {
+                case LISTENING_STATE -> listeningPortsBySocket.put(socket, localPort);
+                case ESTABLISHED_STATE -> remotePortsBySocket.put(socket, remotePort);
+                case TIME_WAIT_STATE -> closedSockets.add(new ClosedSocket(localPort, remotePort));
+                default -> {}
             }
         }
     }

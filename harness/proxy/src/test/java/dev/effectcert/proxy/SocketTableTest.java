@@ -2,6 +2,7 @@ package dev.effectcert.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -11,18 +12,39 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SocketTableTest {
     private static final Path OWN_PROCESS = Path.of("/proc/self");
 
-    /** A host whose direct connections to a service are all short escapes the check for a bypass. */
-    @Test
-    void knownIssueClosedConnectionIsNotFound() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldFindAClosedConnectionWhicheverEndClosedFirst(boolean clientClosesFirst) throws IOException {
         try (ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
-            new Socket(NetUtil.LOCALHOST4, listener.getLocalPort()).close();
-            Set<Integer> ports = SocketTable.readNamespace(OWN_PROCESS).findRemotePorts(List.of(OWN_PROCESS));
+            Socket client = new Socket(NetUtil.LOCALHOST4, listener.getLocalPort());
+            List<Socket> ends = List.of(client, listener.accept());
+            for (Socket end : clientClosesFirst ? ends : ends.reversed()) {
+                end.close();
+            }
 
-            assertThatThrownBy(() -> assertThat(ports).as("direct connections").contains(listener.getLocalPort()))
+            await().untilAsserted(() -> assertThat(SocketTable.readNamespace(OWN_PROCESS)
+                            .findClosedClientPorts(Set.of(listener.getLocalPort())))
+                    .contains(client.getLocalPort()));
+        }
+    }
+
+    /** The kernel keeps no socket after a reset, so a host that resets each of its direct connections escapes the check for a bypass. */
+    @Test
+    void knownIssueResetConnectionIsNotFound() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
+            Socket client = new Socket(NetUtil.LOCALHOST4, listener.getLocalPort());
+            client.setSoLinger(true, 0);
+            client.close();
+            Set<Integer> ports =
+                    SocketTable.readNamespace(OWN_PROCESS).findClosedClientPorts(Set.of(listener.getLocalPort()));
+
+            assertThatThrownBy(() -> assertThat(ports).as("direct connections").contains(client.getLocalPort()))
                     .isInstanceOf(AssertionError.class)
                     .hasMessageContaining("direct connections");
         }

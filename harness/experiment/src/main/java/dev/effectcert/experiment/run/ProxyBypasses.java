@@ -14,14 +14,18 @@ final class ProxyBypasses {
     private ProxyBypasses() {}
 
     static Optional<String> findBypass(Collection<Host> hosts, List<Service> services) {
+        return readSockets(services).flatMap(sockets -> findBypass(sockets, hosts, services));
+    }
+
+    /** Returns empty if no service is running. */
+    static Optional<SocketTable> readSockets(List<Service> services) {
         return services.stream()
                 .flatMap(service -> service.getIncarnation().listProcessDirectories().stream())
                 .findFirst()
-                .map(SocketTable::readNamespace)
-                .flatMap(sockets -> findBypass(sockets, hosts, services));
+                .map(SocketTable::readNamespace);
     }
 
-    private static Optional<String> findBypass(SocketTable sockets, Collection<Host> hosts, List<Service> services) {
+    static Map<Integer, String> mapPortsToServiceNames(SocketTable sockets, List<Service> services) {
         Map<Integer, String> serviceNamesByPort = new HashMap<>();
         for (Service service : services) {
             // The descriptors of a service that has changed its user may be unreadable.
@@ -29,6 +33,11 @@ final class ProxyBypasses {
             sockets.findListeningPorts(service.getIncarnation().listProcessDirectories())
                     .forEach(port -> serviceNamesByPort.put(port, service.getName()));
         }
+        return serviceNamesByPort;
+    }
+
+    private static Optional<String> findBypass(SocketTable sockets, Collection<Host> hosts, List<Service> services) {
+        Map<Integer, String> serviceNamesByPort = mapPortsToServiceNames(sockets, services);
         for (Host host : hosts) {
             for (int port : sockets.findRemotePorts(host.getIncarnation().listProcessDirectories())) {
                 String serviceName = serviceNamesByPort.get(port);

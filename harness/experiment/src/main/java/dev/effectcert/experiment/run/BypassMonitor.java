@@ -1,0 +1,110 @@
+package dev.effectcert.experiment.run;
+
+import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.supervisor.engine.Incarnation;
+import dev.effectcert.supervisor.engine.Service;
+import dev.effectcert.supervisor.task.TaskScope;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds a host whose direct connections to a service are short. The kernel lists each closed connection, but not its owner,
+ * which may be a service. So after a connection that the proxy did not open, the services are paused briefly: a host's
+ * next direct connection then stays open, and identifies the host. Thread-safe.
+ */
+public final class BypassMonitor {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    /** A large socket table is read less often, so that polling takes at most a tenth of a processor. */
+    private static final int IDLE_TIME_PER_POLL_TIME = 9;
+
+    private static final Duration PAUSE_DURATION = Duration.ofMillis(10);
+    /** Bounds the cost for an engine whose services open short connections to each other. */
+    private static final Duration MAX_TOTAL_PAUSE = Duration.ofSeconds(10);
+
+    private final Deployment deployment;
+    private final LinkProxy proxy;
+    private final Set<Integer> directClientPorts = new HashSet<>();
+    private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
+    private List<Incarnation> readyServices = List.of();
+    private volatile CompletableFuture<Optional<String>> result = CompletableFuture.completedFuture(Optional.empty());
+
+    public BypassMonitor(Deployment deployment, LinkProxy proxy) {
+        this.deployment = deployment;
+        this.proxy = proxy;
+    }
+
+    /** Disregards the connections that have ended so far, which include the readiness checks. */
+    public void startMonitoring(TaskScope tasks) {
+        var _ = pollDirectConnections();
+        result = tasks.forkCall(this::awaitBypass);
+    }
+
+    /** Blocks until no service is paused. */
+    public void stopMonitoring() {
+        stopRequest.complete(true);
+        Waits.awaitResult(result);
+    }
+
+    /** Describes a direct connection that is open now, or that was found earlier. */
+    public Optional<String> findBypass() {
+        return result.getNow(Optional.empty()).or(deployment::findProxyBypass);
+    }
+
+    private Optional<String> awaitBypass() {
+        Duration totalPause = Duration.ZERO;
+        while (!stopRequest.isDone() && totalPause.compareTo(MAX_TOTAL_PAUSE) < 0) {
+            long pollStartNs = System.nanoTime();
+            if (!pollDirectConnections()) {
+                Waits.awaitCompletion(
+                        stopRequest,
+                        POLL_INTERVAL.plusNanos((System.nanoTime() - pollStartNs) * IDLE_TIME_PER_POLL_TIME));
+                continue;
+            }
+            long pauseStartNs = System.nanoTime();
+            Optional<String> bypass = findBypassDuringPause();
+            if (bypass.isPresent()) {
+                return bypass;
+            }
+            Duration pause = Duration.ofNanos(System.nanoTime() - pauseStartNs);
+            totalPause = totalPause.plus(pause);
+            Waits.sleepFor(pause);
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether a connection to a service that the proxy did not open has ended since the last call. */
+    private boolean pollDirectConnections() {
+        List<Service> services = deployment.getServices();
+        boolean hasNewPort =
+                directClientPorts.addAll(ProxyBypasses.readSockets(services).stream()
+                        .flatMap(sockets -> sockets
+                                .findClosedClientPorts(ProxyBypasses.mapPortsToServiceNames(sockets, services)
+                                        .keySet())
+                                .stream())
+                        .filter(port -> !proxy.hasUsedClientPort(port))
+                        .toList());
+        // A service that restarts gets readiness checks, which do not pass through the proxy.
+        List<Incarnation> previousServices = readyServices;
+        readyServices = services.stream()
+                .map(Service::getIncarnation)
+                .filter(Incarnation::isReady)
+                .toList();
+        return hasNewPort && readyServices.size() == services.size() && readyServices.equals(previousServices);
+    }
+
+    /** It takes no reservation, which would make a planned crash of the services skip them. */
+    private Optional<String> findBypassDuringPause() {
+        try {
+            readyServices.forEach(Incarnation::pauseProcess);
+            Waits.sleepFor(PAUSE_DURATION);
+            return deployment.findProxyBypass();
+        } finally {
+            readyServices.forEach(Incarnation::resumeProcess);
+        }
+    }
+}
