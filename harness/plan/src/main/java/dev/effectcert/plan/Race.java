@@ -13,6 +13,14 @@ import java.util.List;
  */
 public record Race(int id, Order order, int group, int workflow, int step, List<Integer> hosts, int heldReply) {
 
+    /** The greatest {@code heldReply}. A claim can have any number of requests, so each further follower is then held one reply later. */
+    public static final int MAX_HELD_REPLY = 2;
+
+    /** Returns the ordinal of the reply at which the follower at {@code followerIndex}, from 0, is held. */
+    public int computeHeldReply(int followerIndex) {
+        return heldReply + (heldReply == MAX_HELD_REPLY ? followerIndex : 0);
+    }
+
     /** How the executors are released. Only lockstep races can be proven. */
     public enum Order {
         LOCKSTEP,

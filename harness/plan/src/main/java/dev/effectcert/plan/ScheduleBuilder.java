@@ -25,7 +25,6 @@ public final class ScheduleBuilder {
     private static final int CONTROL_RACES_PER_GROUP = 4;
     private static final int CONTROL_WORKFLOW_STEPS = 3;
     private static final int RACE_WORKFLOW_STEPS = 2;
-    private static final int MAX_HELD_REPLY = 2;
     private static final int MIN_GROUP_HOSTS = 4;
     private static final int SHORT_FAULTS_PER_TIMEOUT = 8;
     private static final int SERVICE_CRASH_PERCENT = 90;
@@ -70,6 +69,8 @@ public final class ScheduleBuilder {
     }
 
     Schedule buildSchedule() {
+        addGroups();
+        addIdleRaces(/* holdsLaterReplies= */ true);
         return buildSchedule(
                 ScenarioCatalog.listScenarios(manifest, profile.faults().stagedRounds()),
                 (_, _, _) -> PairSchedule.EMPTY,
@@ -87,8 +88,11 @@ public final class ScheduleBuilder {
                 longDuration);
     }
 
+    /** Builds a schedule of bundle format 1. */
     public Schedule buildSchedule(
             List<Scenario> scenarios, PairPlanner pairPlanner, List<Duration> loadFaultDurations) {
+        addGroups();
+        addIdleRaces(/* holdsLaterReplies= */ false);
         return buildSchedule(scenarios, pairPlanner, loadFaultDurations, /* crashesServices= */ false);
     }
 
@@ -97,8 +101,6 @@ public final class ScheduleBuilder {
             PairPlanner pairPlanner,
             List<Duration> loadFaultDurations,
             boolean crashesServices) {
-        addGroups();
-        addIdleRaces();
         PairSchedule pairs = pairPlanner.planPairs(groups, draft, random);
         List<PlannedWorkflow> load = addLoad();
         int hostFaultCount = addLoadFaults(load, loadFaultDurations);
@@ -131,7 +133,8 @@ public final class ScheduleBuilder {
         }
     }
 
-    private void addIdleRaces() {
+    /** If {@code holdsLaterReplies}, a race that holds each follower at another reply has the greatest width. */
+    private void addIdleRaces(boolean holdsLaterReplies) {
         Profile.Races counts = profile.races();
         for (int width : drawRaceWidths(counts.lockstep())) {
             addIdleRace(Race.Order.LOCKSTEP, getNextRaceGroup().drawHosts(random, width), 0);
@@ -139,10 +142,11 @@ public final class ScheduleBuilder {
         List<Integer> staggeredWidths = drawRaceWidths(counts.staggered());
         for (int index = 0; index < staggeredWidths.size(); index++) {
             Race.Order order = index % 2 == 0 ? Race.Order.AFTER_CLAIM : Race.Order.AFTER_COMPLETION;
-            addIdleRace(
-                    order,
-                    getNextRaceGroup().drawHosts(random, staggeredWidths.get(index)),
-                    (index / 2) % (MAX_HELD_REPLY + 1));
+            int heldReply = (index / 2) % (Race.MAX_HELD_REPLY + 1);
+            int width = holdsLaterReplies && heldReply == Race.MAX_HELD_REPLY
+                    ? counts.widths().lastKey()
+                    : staggeredWidths.get(index);
+            addIdleRace(order, getNextRaceGroup().drawHosts(random, width), heldReply);
         }
         for (int width : drawRaceWidths(counts.latecomer())) {
             addIdleRace(Race.Order.LATECOMER, getNextRaceGroup().drawHosts(random, width), 0);

@@ -12,7 +12,7 @@ load:
 races:
   widths: {2: 2, 4: 1, 8: 1}
   lockstep: 28
-  staggered: 6
+  staggered: 12
   latecomer: 2
   withinHost: 2
   underLoad: 10

@@ -8,8 +8,14 @@ package dev.effectcert.proxy;
  *     release
  * @param claimAnswered whether the reply to the host's last claim request has been held and released. A claim request
  *     is that of a step exchange or, if there has been none, any request on a claim link
+ * @param claimRequestBytes the size of that request, or 0
  */
-public record HoldState(Progress stepExchanges, Progress otherExchanges, long waitStartNs, boolean claimAnswered) {
+public record HoldState(
+        Progress stepExchanges,
+        Progress otherExchanges,
+        long waitStartNs,
+        boolean claimAnswered,
+        long claimRequestBytes) {
     /** Whether any of the exchanges has an unanswered request, and whether any has a held reply. */
     public record Progress(boolean requestPending, boolean replyHeld) {}
 

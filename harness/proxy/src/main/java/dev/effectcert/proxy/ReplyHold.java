@@ -70,6 +70,7 @@ public final class ReplyHold {
     void onRequest(Connection connection, ByteBuf data) {
         Exchange exchange = exchanges.computeIfAbsent(connection, _ -> new Exchange());
         exchange.requested = true;
+        exchange.requestBytes += data.readableBytes();
         exchange.requestPending = true;
         classifyExchange(exchange, data);
         lastActivityNs = System.nanoTime();
@@ -120,7 +121,8 @@ public final class ReplyHold {
                 stepExchanges,
                 computeProgress(false),
                 stepExchanges.requestPending() ? lastStepRequestNs : lastActivityNs,
-                lastClaimExchange != null && lastClaimExchange.isAnswered());
+                lastClaimExchange != null && lastClaimExchange.isAnswered(),
+                lastClaimExchange == null ? 0 : lastClaimExchange.requestBytes);
     }
 
     private HoldState.Progress computeProgress(boolean namesStep) {
@@ -133,6 +135,7 @@ public final class ReplyHold {
 
     /** The traffic on one connection up to the release of its reply. */
     private static final class Exchange {
+        long requestBytes;
         boolean requested;
         boolean requestPending;
         boolean replyHeld;

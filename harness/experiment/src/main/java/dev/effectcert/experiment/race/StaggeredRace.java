@@ -6,10 +6,12 @@ import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Race;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -54,8 +56,9 @@ final class StaggeredRace {
             }
             barrier.releaseRacers(List.of(leader));
             barrier.getSignal().waitUntil(leader::hasReported, leaderTimeout);
-            // After a lost claim, the step belongs to a held follower and cannot complete.
-            if (barrier.getRace().order() == Race.Order.AFTER_COMPLETION && leader.hasWon()) {
+            // Without a winner, the step belongs to a held follower and cannot complete.
+            boolean hasWinner = releaseUntilWin(leader, followers);
+            if (barrier.getRace().order() == Race.Order.AFTER_COMPLETION && hasWinner) {
                 Waits.awaitCompletion(completion.get(), completionTimeout);
             }
         } finally {
@@ -66,14 +69,37 @@ final class StaggeredRace {
         }
     }
 
-    private void advanceToHeldReply(List<HeldRacer> followers) throws InterruptedException {
-        Map<HeldRacer, RacerState> states = awaitCountedReplies(followers);
-        for (int ordinal = 1;
-                ordinal < barrier.getRace().heldReply() && states.containsValue(RacerState.REPLY_HELD);
-                ordinal++) {
-            HeldRacer.releaseReplies(followers, true);
-            states = awaitCountedReplies(followers);
+    /** A follower at a later reply may have written its claim or own a lock, and then replaces the leader. Returns whether a racer has won. */
+    private boolean releaseUntilWin(Racer leader, List<HeldRacer> followers) throws InterruptedException {
+        Race race = barrier.getRace();
+        List<Racer> released = new ArrayList<>(List.of(leader));
+        BooleanSupplier hasWinner = () -> leader.hasWon()
+                || followers.stream().anyMatch(follower -> follower.racer().hasWon());
+        for (int index = followers.size() - 1;
+                race.computeHeldReply(index) > race.heldReply() && !hasWinner.getAsBoolean();
+                index--) {
+            HeldRacer.stopHolding(List.of(followers.get(index)));
+            released.add(followers.get(index).racer());
+            barrier.getSignal()
+                    .waitUntil(
+                            () -> hasWinner.getAsBoolean() || released.stream().allMatch(Racer::hasReported),
+                            leaderTimeout.dividedBy(index == 1 ? 1 : followers.size()));
         }
+        return hasWinner.getAsBoolean();
+    }
+
+    private void advanceToHeldReply(List<HeldRacer> followers) throws InterruptedException {
+        Race race = barrier.getRace();
+        List<HeldRacer> advancing = new ArrayList<>(followers);
+        for (int ordinal = 1; awaitCountedReplies(advancing).containsValue(RacerState.REPLY_HELD); ordinal++) {
+            int reachedOrdinal = ordinal;
+            advancing.removeIf(follower -> race.computeHeldReply(followers.indexOf(follower)) == reachedOrdinal);
+            HeldRacer.releaseReplies(advancing, true);
+        }
+        // A winner must be able to renew its lease.
+        HeldRacer.stopHolding(followers.stream()
+                .filter(follower -> follower.racer().hasReported())
+                .toList());
     }
 
     /** Releases the replies to pool checks, BEGIN and the like, whose number differs from one claim to the next. */

@@ -176,19 +176,68 @@ class RacesTest {
                 .hasMessageContaining("proven races");
     }
 
-    /** A loser that checks its pool and reads too late sends as many requests as one that reads and fails a conditional write. */
     @Test
-    void knownIssueProvenRaceMissesReadThenWriteIfNoRequestNamesTheStep() throws Exception {
-        startEngine(1, true, createRegisters(), (host, _, store) -> {
-            for (int index = 0; index < 2 * host; index++) {
-                sendRequest(store, "SELECT 1");
+    void shouldAlignRacersByRequestSizeIfNoRequestNamesTheStep() throws Exception {
+        engine = new ThreadEngine(
+                createProfile(5, BARRIER_TIMEOUT, /* serviceTimeout= */ BARRIER_TIMEOUT),
+                true,
+                createRegisters(),
+                addUnevenPreamble((host, key, store) -> READ_THEN_WRITE.claimStep(host, encodeKey(key), store)));
+
+        assertThat(runRaces()).isEmpty();
+
+        // The first race gives the sizes.
+        assertWinnerCounts(race -> race.id() > 0, WIDTH);
+    }
+
+    @Test
+    void shouldProveRacesOfALockThatIsRetriedIfNoRequestNamesTheStep() throws Exception {
+        startEngine(3, true, createLockingStore(), (host, key, store) -> {
+            while (!sendRequest(store, "TRYLOCK table")) {
+                Thread.onSpinWait();
             }
-            return READ_THEN_WRITE.claimStep(host, "encoded key", store);
+            boolean won = READ_THEN_WRITE.claimStep(host, encodeKey(key), store);
+            sendRequest(store, "UNLOCK");
+            return won;
+        });
+
+        assertLockstepRaces(1, WIDTH);
+    }
+
+    /** The winner of the conditional write deletes it on completion, so only a follower that read before that wins again. */
+    @Test
+    void shouldExposeAStaleReadThatIsTheThirdRequestOfAClaim() throws Exception {
+        Predicate<String> registers = createRegisters();
+        Predicate<String> isCompleted =
+                request -> engine.links.listEvents(WorkflowEvent.WorkflowCompleted.class).stream()
+                        .anyMatch(completion -> request.endsWith("workflow-" + completion.workflow()));
+        Predicate<String> store = request -> request.startsWith(RegisterService.READ)
+                ? isCompleted.test(request)
+                : registers.test(request) && !isCompleted.test(request);
+        startEngine(10, true, store, (host, key, socket) -> {
+            sendRequest(socket, RegisterService.READ + key);
+            sendRequest(socket, RegisterService.READ + key);
+            return !sendRequest(socket, RegisterService.READ + key) && COMPARE_AND_SET.claimStep(host, key, socket);
+        });
+
+        assertLockstepRaces(1, WIDTH);
+        assertWinnerCounts(race -> race.order() == Order.AFTER_COMPLETION && race.heldReply() == 2, 2);
+    }
+
+    /** Each pool check has the size of the request that the racer ahead sends in the same round. */
+    @Test
+    void knownIssueProvenRaceMissesReadThenWriteIfOpaqueRequestsHaveEqualSizes() throws Exception {
+        startEngine(2, true, createRegisters(), (host, key, store) -> {
+            for (int index = 0; index < host; index++) {
+                sendRequest(store, "?".repeat((RegisterService.READ + encodeKey(key)).length()));
+                sendRequest(store, "?".repeat((RegisterService.WRITE + encodeKey(key)).length()));
+            }
+            return READ_THEN_WRITE.claimStep(host, encodeKey(key), store);
         });
         assertThat(runRaces()).isEmpty();
-        assertThat(engine.races.getProvenCount()).isOne();
+        assertThat(engine.races.getProvenCount()).isEqualTo(2);
 
-        assertThatThrownBy(() -> assertThat(engine.links.listEvents(ClaimReported.class))
+        assertThatThrownBy(() -> assertThat(engine.listResults(_ -> true).getLast())
                         .filteredOn(ClaimReported::won)
                         .as("winners")
                         .hasSizeGreaterThan(1))
@@ -227,8 +276,17 @@ class RacesTest {
         engine = new ThreadEngine(createProfile(lockstepCount, BARRIER_TIMEOUT), claimLink, store, claim);
     }
 
-    /** Adds races of every other order for each 10 lockstep races. */
+    private static String encodeKey(String key) {
+        return "%032x".formatted(key.hashCode());
+    }
+
     private static Profile createProfile(int lockstepCount, Duration barrierTimeout) {
+        return createProfile(
+                lockstepCount, barrierTimeout, Profiles.load("quick").windows().serviceTimeout());
+    }
+
+    /** Adds races of every other order for each 10 lockstep races. */
+    private static Profile createProfile(int lockstepCount, Duration barrierTimeout, Duration serviceTimeout) {
         Profile quick = Profiles.load("quick");
         Profile.Windows windows = quick.windows();
         int scale = lockstepCount / 10;
@@ -246,7 +304,7 @@ class RacesTest {
                         windows.drainDeadline(),
                         windows.redeliverySlack(),
                         barrierTimeout,
-                        windows.serviceTimeout(),
+                        serviceTimeout,
                         windows.canaryLapse(),
                         windows.progressTimeout()),
                 quick.timingBounds());
