@@ -3,6 +3,7 @@ package dev.effectcert.report;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.text.Formats;
 import dev.effectcert.verdict.Coverage;
@@ -49,6 +50,9 @@ final class Exclusions {
             exclusions.add(
                     "Proven races of the production claim: a dispatched claim sent requests that the traced claim did not.");
         }
+        if (experiments != null && experiments.drainUntested() != null) {
+            exclusions.add("A graceful drain: on SIGTERM each host exited without finishing its running step.");
+        }
         if (experiments != null && experiments.optionalNotLanded() > 0) {
             exclusions.add(Formats.formatQuantity(experiments.optionalNotLanded(), "optional experiment")
                     + " that did not land.");
@@ -64,6 +68,11 @@ final class Exclusions {
         exclusions.addAll(listClockExclusions(experiments == null ? List.of() : experiments.clockFaults()));
         if (manifest.timings().takeoverTimeout() == null) {
             exclusions.add("An owner that resumes after a takeover: the manifest declares no takeoverTimeout.");
+        } else if (manifest.guarantee() != Guarantee.EXACTLY_ONCE
+                && experiments != null
+                && experiments.clockFaults().stream().anyMatch(fault -> fault.landed() > 0)) {
+            exclusions.add(
+                    "Clock skew above an eighth of takeoverTimeout, which can end a lease that depends on the hosts' clocks.");
         }
         if (manifest.services().isEmpty()) {
             exclusions.add("Faults of a store or of the links to it: the manifest declares no service.");

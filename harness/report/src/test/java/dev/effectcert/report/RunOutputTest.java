@@ -208,6 +208,7 @@ class RunOutputTest {
                                 0,
                                 true,
                                 true,
+                                null,
                                 List.of(
                                         new Coverage.ClockFault(ActionKind.SKEW_CLOCK_AHEAD, 1, null),
                                         new Coverage.ClockFault(

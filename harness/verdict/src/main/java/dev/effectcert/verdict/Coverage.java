@@ -46,6 +46,7 @@ public record Coverage(
      * @param discardedAttempts the attempts that did not land, whether or not a later one did
      * @param workflowHidden whether no message of a traced workflow contained its id
      * @param dispatchDiffers whether a dispatched claim sent a request that no traced claim did
+     * @param drainUntested true if each host that was stopped gracefully at a gate exited before the gate opened, or else null
      */
     public record Experiments(
             int cells,
@@ -59,6 +60,7 @@ public record Coverage(
             int discardedAttempts,
             boolean workflowHidden,
             boolean dispatchDiffers,
+            @Nullable Boolean drainUntested,
             List<ClockFault> clockFaults) {}
 
     /**

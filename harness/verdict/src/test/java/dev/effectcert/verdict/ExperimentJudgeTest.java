@@ -9,8 +9,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
+import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Event;
@@ -18,13 +20,17 @@ import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Precondition;
@@ -61,8 +67,25 @@ class ExperimentJudgeTest {
         assertThat(verdict.coverage().experiments())
                 .usingRecursiveComparison()
                 .ignoringFields("clockFaults")
-                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, 0, 0, false, false, List.of()));
+                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, 0, 0, false, false, null, List.of()));
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "false,"})
+    void shouldReportAnUntestedDrainIfTheStoppedHostExitedAtItsGate(boolean exitsAtGate, Boolean expected) {
+        Fault stop =
+                new Fault(0, Fault.Kind.STOP, Fault.Anchor.AFTER_CLAIM, Fault.Role.EXECUTOR, 0, 0, List.of(0), null, 0);
+        Event exit = new HostExited(A, 0, true);
+        Event opening = new GateOpened(0, A, "held");
+        cell.startExperiment(CellScript.createExperiment(ActionKind.STOP_HOST))
+                .addEvents(new GateEntered(0, A, "held"))
+                .applyAction(0, new FaultDeclared(stop), new FaultStarted(0, List.of(A)))
+                .addEvents(exitsAtGate ? exit : opening, exitsAtGate ? opening : exit, new FaultLanded(0, true))
+                .sendEffect(B, "successor")
+                .endExperiment();
+
+        assertThat(history.judgeRun().coverage().experiments().drainUntested()).isEqualTo(expected);
     }
 
     @Test

@@ -243,6 +243,7 @@ final class CoverageChecker {
                         .count(),
                 traces.stream().anyMatch(trace -> !trace.workflowVisible()),
                 traces.stream().anyMatch(Trace::dispatchDiffers),
+                DrainCoverage.isDrainUntested(results) ? true : null,
                 ClockCoverage.listClockFaults(results));
     }
 

@@ -1,0 +1,44 @@
+package dev.effectcert.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.Verdict;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExclusionsTest {
+    @ParameterizedTest
+    @CsvSource({"effectively-once, 1", "exactly-once, 0"})
+    void shouldNameAnUntestedDrainAndTheLimitOfTheSkew(String guarantee, int expectedSkewCount, @TempDir Path directory)
+            throws IOException {
+        ObjectNode verdict = Json.MAPPER.valueToTree(SampleRun.writeEvidence(directory, 1, 0));
+        List<Coverage.ClockFault> clockFaults = List.of(new Coverage.ClockFault(ActionKind.SKEW_CLOCK_AHEAD, 1, null));
+        verdict.withObject("coverage")
+                .putPOJO(
+                        "experiments",
+                        new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, 0, false, false, true, clockFaults));
+        ObjectNode run =
+                Json.MAPPER.valueToTree(RunOutput.openEvidence(directory).getRun());
+        run.withObject("manifest")
+                .put("guarantee", guarantee)
+                .withObject("timings")
+                .put("takeoverTimeout", "PT0.5S");
+
+        List<String> exclusions = Exclusions.listExclusions(
+                Verdict.decodeJson(Json.encode(verdict)), Json.decode(Json.encode(run), RunDescription.class));
+
+        assertThat(exclusions).anyMatch(text -> text.startsWith("A graceful drain"));
+        assertThat(exclusions)
+                .filteredOn(text -> text.startsWith("Clock skew above"))
+                .hasSize(expectedSkewCount);
+    }
+}
