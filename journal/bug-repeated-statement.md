@@ -15,4 +15,6 @@ The tester's script first failed the engine in the load, which proves nothing ab
 
 **Cost.** More optional experiments for such engines. The numbers of variants can differ from those in an earlier run.
 
-**Not examined.** The reply of a poll that shares its shape with other operations, and MongoDB's `commitTransaction`, may still be no points.
+**Regression.** A tester of engines found that the polls of a wait for a signal then used up the 8 variants. An unfenced `resume_workflow` after them got no fault, and the engine passed.
+`Variants` now numbers repetitions apart from requests with new words. `shouldNumberOperationsAlikeAfterAnyNumberOfPollsOutsideAGate` guards what the older test did before it was moved to a gate.
+In SQL, where only the order counts, polls with an operation's own statement can still displace it.

@@ -184,6 +184,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         Gate gate = workflow.holdGate(workflow.toStepIndex(step), sender, response);
         entryAges.putIfAbsent(gate.step(), gate.age());
         setup.observeGate(gate);
+        matcher.observeGate(sender.host(), workflow.getEffectCount());
         injections.streamStarted().forEach(injection -> injection.observeGate(gate));
         passGate(gate);
         workflow.openGates(heldGate -> !holdsGate(heldGate));

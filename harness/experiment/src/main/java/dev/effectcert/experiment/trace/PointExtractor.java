@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.trace;
 
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Trace;
@@ -39,13 +40,14 @@ public final class PointExtractor {
         return new Trace(
                 base,
                 List.copyOf(points),
-                listBackgroundPoints(base, runs, points),
+                listBackgroundPoints(base, runs, points, isVisible),
                 isVisible,
                 hasUntracedClaimRequest(dispatchedRun, runs));
     }
 
     /** A task with a longer period than a gate's hold can fall into every traced run by chance. */
-    private List<Point> listBackgroundPoints(Experiment base, List<List<Observation>> runs, Set<Point> points) {
+    private List<Point> listBackgroundPoints(
+            Experiment base, List<List<Observation>> runs, Set<Point> points, boolean isVisible) {
         List<Set<Point>> pointsOutsideGates = runs.stream()
                 .map(run -> collectPoints(
                         base,
@@ -62,18 +64,29 @@ public final class PointExtractor {
         Predicate<Point> isPeriodic = point -> !namingShapes.contains(point.shape())
                 && !pointsOutsideGates.stream()
                         .allMatch(others -> others.stream().anyMatch(point::matchesEvent));
+        // The words of an unframed message may be random data, and the order of unreadable ones varies with the polls.
+        Predicate<Point> isUnidentified = point -> PointMatcher.isOrderedOpaquePoint(point)
+                || (!isVisible && point.shape().startsWith(ServiceDelayed.OPAQUE_SHAPE));
         return points.stream()
                 .filter(point -> point.kind().isMessage())
-                .filter(isPeriodic.or(point -> firstUseShapes.contains(point.shape())))
+                .filter(isPeriodic.or(isUnidentified).or(point -> firstUseShapes.contains(point.shape())))
                 .toList();
     }
 
     private Set<Point> collectPoints(Experiment base, List<Observation> run) {
         Set<String> incidentalShapes = collectIncidentalShapes(base, run);
-        return selectWorkflowEvents(run)
+        Set<Observation> workflowEvents = selectWorkflowEvents(run).collect(Collectors.toSet());
+        boolean isOpaqueTrafficHidden = run.stream()
+                .filter(Observation::namesWorkflow)
+                .noneMatch(
+                        observation -> observation.points().getFirst().shape().startsWith(ServiceDelayed.OPAQUE_SHAPE));
+        return run.stream()
                 .filter(observation ->
                         observation.faultCount() == base.injections().size())
-                .flatMap(observation -> observation.points().stream())
+                .flatMap(observation -> observation.points().stream()
+                        .filter(point -> PointMatcher.isOrderedOpaquePoint(point)
+                                ? isOpaqueTrafficHidden
+                                : workflowEvents.contains(observation)))
                 .takeWhile(point -> !endsWait(base, point))
                 .filter(point -> isInTestedRange(base, point) && !incidentalShapes.contains(point.shape()))
                 .collect(Collectors.toSet());

@@ -1,14 +1,15 @@
 package dev.effectcert.experiment.trace;
 
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Point.Filter;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.Protocol;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -17,7 +18,9 @@ import java.util.stream.Stream;
 
 /** Maps the messages of one run to points, from what precedes them alone, so that traces and experiments agree. */
 public final class PointMatcher {
-    private static final int MAX_VARIANT_COUNT = 8;
+    private static final int MAX_OPAQUE_REQUEST_COUNT = 4;
+    private static final String OPAQUE_BEFORE_GATE = ServiceDelayed.OPAQUE_SHAPE + " before a gate";
+    private static final String OPAQUE_AFTER_GATE = ServiceDelayed.OPAQUE_SHAPE + " after a gate";
     /** Ids and binary numbers rarely contain such a sequence. */
     private static final Pattern WORD = Pattern.compile("(?<![\\w-])[\\p{Alpha}_-]{4,}+(?!\\d)");
 
@@ -26,11 +29,29 @@ public final class PointMatcher {
     private final String workflowId;
     private final Set<Long> namingTransactions = new HashSet<>();
     private final Set<Long> transactionsWithRows = new HashSet<>();
-    private final Map<ShapeAtStep, List<Set<String>>> variantWords = new HashMap<>();
+    private final Map<ShapeAtStep, Variants> variantsByShape = new HashMap<>();
     private final Map<Long, Integer> variantsByExchange = new HashMap<>();
+    private final Map<ShapeAtStep, Integer> opaqueRequestCounts = new HashMap<>();
+    private final Map<Long, Point> opaqueRequestsByExchange = new HashMap<>();
+    /** By connection id. */
+    private final Map<Long, Point> unansweredOpaqueRequests = new HashMap<>();
+    /** Until the first gate entry it is host 0, which gets the submission. */
+    private int executor;
+
+    private int effectCountAtGate = -1;
 
     public PointMatcher(String workflowId) {
         this.workflowId = workflowId;
+    }
+
+    /** Returns whether {@code point} identifies an unreadable message, as under TLS, by its order alone. */
+    static boolean isOrderedOpaquePoint(Point point) {
+        return point.shape().equals(OPAQUE_BEFORE_GATE) || point.shape().equals(OPAQUE_AFTER_GATE);
+    }
+
+    public void observeGate(int host, int effectCount) {
+        executor = host;
+        effectCountAtGate = effectCount;
     }
 
     /**
@@ -60,8 +81,31 @@ public final class PointMatcher {
                 .map(filter -> new Point(kind, effectCount, message.shape(), filter));
         int variant = assignVariant(message, effectCount, isPeriodic);
         Point variantPoint = new Point(kind, effectCount, message.shape(), Filter.NAMES_WORKFLOW, variant);
-        return Stream.concat(points, variant > 1 ? Stream.of(variantPoint) : Stream.empty())
+        Stream<Point> opaquePoint = findOpaqueRequest(message, effectCount, isPeriodic).stream()
+                .map(request -> new Point(kind, effectCount, request.shape(), Filter.ANY, request.variant()));
+        return Stream.of(points, opaquePoint, Stream.of(variantPoint).filter(_ -> variant > 1))
+                .flatMap(matches -> matches)
                 .toList();
+    }
+
+    /** Unreadable messages all look like idle traffic, but the executor's first ones on each side of a gate are likely the workflow's. */
+    private Optional<Point> findOpaqueRequest(Message message, int effectCount, boolean isPeriodic) {
+        if (message.kind() != Message.Kind.REQUEST) {
+            unansweredOpaqueRequests.remove(message.connectionId());
+        } else if (unansweredOpaqueRequests.containsKey(message.connectionId())) {
+            // One request may arrive in any number of reads.
+            opaqueRequestsByExchange.put(message.exchangeId(), unansweredOpaqueRequests.get(message.connectionId()));
+        } else if (message.shape().equals(ServiceDelayed.OPAQUE_SHAPE) && message.host() == executor && !isPeriodic) {
+            String shape = effectCount == effectCountAtGate ? OPAQUE_AFTER_GATE : OPAQUE_BEFORE_GATE;
+            int ordinal = opaqueRequestCounts.merge(new ShapeAtStep(shape, effectCount), 1, Integer::sum);
+            if (ordinal <= MAX_OPAQUE_REQUEST_COUNT) {
+                Point request =
+                        new Point(Point.Kind.REQUEST, effectCount, shape, Filter.ANY, ordinal == 1 ? null : ordinal);
+                opaqueRequestsByExchange.put(message.exchangeId(), request);
+                unansweredOpaqueRequests.put(message.connectionId(), request);
+            }
+        }
+        return Optional.ofNullable(opaqueRequestsByExchange.get(message.exchangeId()));
     }
 
     /**
@@ -70,17 +114,17 @@ public final class PointMatcher {
      */
     private int assignVariant(Message message, int effectCount, boolean isPeriodic) {
         boolean isSql = message.protocol() == Protocol.POSTGRES || message.protocol() == Protocol.MYSQL;
-        if (message.kind() == Message.Kind.REQUEST && namingTransactions.contains(message.transactionId())) {
+        // Only the reply to a poll names the workflow that it grants.
+        boolean startsOperation = message.kind() == Message.Kind.REQUEST
+                || (message.kind() == Message.Kind.REPLY && !variantsByExchange.containsKey(message.exchangeId()));
+        if (startsOperation && namingTransactions.contains(message.transactionId())) {
             Set<String> words = WORD.matcher(isSql ? "" : message.content())
                     .results()
                     .map(MatchResult::group)
                     .collect(Collectors.toSet());
-            List<Set<String>> variants =
-                    variantWords.computeIfAbsent(new ShapeAtStep(message.shape(), effectCount), _ -> new ArrayList<>());
-            if ((!isPeriodic || !variants.contains(words)) && variants.size() < MAX_VARIANT_COUNT) {
-                variants.add(words);
-            }
-            variantsByExchange.put(message.exchangeId(), variants.lastIndexOf(words) + 1);
+            Variants variants = variantsByShape.computeIfAbsent(
+                    new ShapeAtStep(message.shape(), effectCount), _ -> new Variants(isSql));
+            variantsByExchange.put(message.exchangeId(), variants.assignVariant(words, isPeriodic));
         }
         return variantsByExchange.getOrDefault(message.exchangeId(), 0);
     }

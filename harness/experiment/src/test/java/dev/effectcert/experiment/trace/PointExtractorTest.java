@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class PointExtractorTest {
     private static final Experiment BASE = new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of());
@@ -43,6 +42,16 @@ class PointExtractorTest {
             return this;
         }
 
+        Run addExchange(int host, String shape, String request, String reply) {
+            long id = observations.size();
+            for (Message.Kind kind : List.of(Message.Kind.REQUEST, Message.Kind.REPLY)) {
+                String content = kind == Message.Kind.REQUEST ? request : reply;
+                addMessage(new Message(
+                        0, host, "store", 0, id, id, Protocol.RESP, kind, shape, Outcome.UNKNOWN, 0, false, content));
+            }
+            return this;
+        }
+
         private void addMessage(Message message) {
             observations.add(new Observation(
                     matcher.matchMessage(message, effectCount, isAtGate), message, faultCount, true, isAtGate));
@@ -54,6 +63,40 @@ class PointExtractorTest {
             idleTraffic.addIdleMessage(createMessage(0, 0, Message.Kind.REQUEST, shape, Outcome.UNKNOWN, ""));
             idleTraffic.addIdleMessage(createMessage(0, 0, Message.Kind.REPLY, shape, Outcome.NONE, ""));
         }
+    }
+
+    @Test
+    void shouldAddVariantForReplyThatGrantsWorkflowToPollWithTheShapeOfTheSubmission() {
+        Run run = new Run()
+                .addExchange(0, "call", "submit workflow-1", "")
+                .addExchange(1, "call", "poll", "")
+                .addExchange(1, "call", "poll", "granted workflow-1");
+
+        assertThat(extractTrace(BASE, run).points())
+                .map(Point::describePoint)
+                .contains("at the reply to \"call\" (variant 2) after 0 effects");
+    }
+
+    @Test
+    void shouldNumberTheEncryptedRequestsOfTheExecutor() {
+        for (Message.Kind kind : Message.Kind.values()) {
+            idleTraffic.addIdleMessage(createMessage(0, 0, kind, "bytes", Outcome.UNKNOWN, ""));
+        }
+        Run run = new Run().addExchange(0, "bytes", "a", "").addExchange(1, "bytes", "b", "");
+        run.matcher.observeGate(1, 0);
+        run.addExchange(1, "bytes", "c", "").addExchange(0, "bytes", "d", "").addExchange(1, "bytes", "e", "");
+
+        Trace trace = extractTrace(BASE, run);
+
+        assertThat(trace.points())
+                .hasSize(6)
+                .isEqualTo(trace.backgroundPoints())
+                .filteredOn(point -> point.kind() == Point.Kind.REQUEST)
+                .map(Point::describePoint)
+                .containsExactly(
+                        "at the request \"bytes after a gate\" after 0 effects",
+                        "at the request \"bytes after a gate\" (variant 2) after 0 effects",
+                        "at the request \"bytes before a gate\" after 0 effects");
     }
 
     @Test
@@ -184,8 +227,23 @@ class PointExtractorTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"POSTGRES", "MYSQL", "RESP"})
-    void shouldAddVariantForEachRepetitionOfAStatementExceptAtAGate(Protocol protocol) {
+    @CsvSource({"1", "3", "50"})
+    void shouldNumberOperationsAlikeAfterAnyNumberOfPollsOutsideAGate(int pollCount) {
+        Run run = new Run();
+        for (int index = 0; index < pollCount; index++) {
+            run.addExchange(index, "call poll workflow-1 " + index, Outcome.NONE);
+        }
+        run.addExchange(100, "call check workflow-1", Outcome.NONE)
+                .addExchange(101, "call resume workflow-1", Outcome.NONE);
+
+        assertThat(run.observations)
+                .map(observation -> observation.points().getLast().variant())
+                .endsWith(2, 2, 3, 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"POSTGRES, 2", "MYSQL, 2", "RESP, 13"})
+    void shouldAddVariantForEachRepetitionOfAStatementExceptAtAGate(Protocol protocol, int expectedVariant) {
         PointMatcher matcher = new PointMatcher("workflow-1");
         Message insert = new Message(
                 0,
@@ -206,7 +264,7 @@ class PointExtractorTest {
                         .map(isAtGate -> matcher.matchMessage(insert, 0, isAtGate)
                                 .getLast()
                                 .variant()))
-                .containsExactly(null, null, null, 2, 3);
+                .containsExactly(null, null, null, expectedVariant, expectedVariant + 1);
     }
 
     @Test

@@ -37,6 +37,7 @@ final class MongoFramer implements Framer {
     private final Map<Integer, Request> requestsById = new HashMap<>();
     private final Messages clientMessages = new ClientMessages();
     private final Messages serverMessages = new ServerMessages();
+    private @Nullable Exchange transactionStart;
     private boolean hasRequest;
 
     MongoFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
@@ -96,11 +97,19 @@ final class MongoFramer implements Framer {
             }
             if (splitter != null) {
                 body.writerIndex(body.writerIndex() - ((flags & CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES));
-                splitter.endRequest(
-                        getUnreadBytes(),
-                        request,
-                        splitter.createExchange(Protocol.MONGODB, computeShape(request, body)));
+                splitter.endRequest(getUnreadBytes(), request, createExchange(splitter, request, collectNames(body)));
             }
+        }
+
+        /** Each command of a transaction, its commit included, has the field {@code autocommit}. */
+        private Exchange createExchange(MessageSplitter messages, Request request, Set<String> names) {
+            Exchange exchange = messages.createExchange(Protocol.MONGODB, computeShape(request, names));
+            if (names.contains("startTransaction")) {
+                transactionStart = exchange;
+            }
+            return names.contains("autocommit") && transactionStart != null
+                    ? exchange.joinTransaction(transactionStart)
+                    : exchange;
         }
 
         /** A section is the command's document, of kind 0, or a named sequence of documents. */
@@ -110,7 +119,7 @@ final class MongoFramer implements Framer {
         }
 
         /** Field names tell one update of a collection from another. Some drivers send them in a random order. */
-        private static String computeShape(Request request, ByteBuf sections) {
+        private static Set<String> collectNames(ByteBuf sections) {
             Set<String> names = new TreeSet<>();
             while (sections.isReadable()) {
                 if (sections.readByte() == 0) {
@@ -123,6 +132,11 @@ final class MongoFramer implements Framer {
                     BsonFields.collectNames(documents, names);
                 }
             }
+            return names;
+        }
+
+        private static String computeShape(Request request, Set<String> fieldNames) {
+            Set<String> names = new TreeSet<>(fieldNames);
             String command = request.computeShape();
             names.removeIf(name -> SESSION_FIELDS.contains(name) || (command + " ").startsWith(name + " "));
             return (command + " " + String.join(" ", names)).strip();
