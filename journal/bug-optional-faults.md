@@ -11,20 +11,24 @@
 | The single faults among the fixed sequences were optional: a crash of every host, a stop of another, and those that last for `recoveryDeadline` | Required, like every other single fault |
 | An optional experiment was lost if the engine stalled before both attempts | It gets 6, and one of them must be without a stall. Clock faults are exempt, since libfaketime can stall a correct engine |
 | An optional experiment whose point was missed got one attempt | Two |
+| No fault at a message was required if the engine used its own keys | Required as for any other engine, if the protocol is framed |
+| Under TLS every message looked like idle traffic, so none was a point | The executor's first exchanges on each side of a gate are points: [bug-unstaged-points.md](bug-unstaged-points.md) |
+| Every sequence of several faults was optional | `FaultSequences.reachesLaterPoints` requires those that no correct engine can avoid. Among them are the ones for an unfenced release, a fail-open claim and a lost outbox |
 
 **Tests.** `EnumeratorTest.shouldRequireEverySingleFaultAtADeterministicPoint` and `ExperimentJudgeTest.shouldNotPassIfTheEngineStalledBeforeEveryAttemptAtOptionalExperiment`.
 `ExperimentSchedulerTest.shouldRetryByStatus` expects the higher limits. `shouldAwaitNoSuccessorOfPausedHostWithoutTakeover` admits the pause for `recoveryDeadline`, which is now required and awaits no successor.
 
+`EnumeratorTest.shouldRequireSequenceWhosePointsEveryCorrectEngineReaches` and `shouldRequireFaultsAtFramedMessagesThatDoNotNameTheWorkflow` cover the last rows.
+
 **Cost.** One more attempt for each optional experiment whose point is missed.
 
-**Open.** `EnumeratorTest.knownIssuePassDoesNotNeedEveryFault` shows the first four.
+**Open.** `EnumeratorTest.knownIssuePassDoesNotNeedEveryFault` shows the first three.
 
 | Still optional | Why requiring it is wrong |
 |---|---|
-| Faults at hidden messages | Under TLS every message has one shape, so nothing names a point |
-| Faults at background messages | They blocked a correct engine when they were required (80fde609) |
-| A point after a fault | A correct `at-most-once` engine has no second execution to reach it |
-| Clock faults | No Go program reads the shifted clock, so none could pass |
+| Faults at background or unreadable messages | They blocked a correct engine when they were required (80fde609) |
+| The other points after a fault | Four correct blind engines ran all sequences, and each missed some twice. An `at-most-once` one has no second execution, a draining host ran the next step itself, and a dropped renewal came after the next gate |
+| Clock faults | No Go program reads the shifted clock, so none could pass. Nor could any engine on an agent without libfaketime |
 | An action with nothing to act on, twice | A host without a connection cannot have one reset |
 
 The judge does not enumerate again, so that a bundle needs no later planner. The audit checks the planner instead.

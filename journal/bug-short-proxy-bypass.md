@@ -1,14 +1,24 @@
-# Short connections that bypass the proxy are not found (J19, D13): open
+# Short connections that bypass the proxy were not found (J19, D13)
 
 **Found by** a review of the journal.
 
-**Symptom.** The check reads one snapshot of the open sockets. `SocketTableTest.knownIssueClosedConnectionIsNotFound` confirms that a closed connection is not in it. No engine was run.
+**Symptom.** The Python example, changed to send each `commit_effect` on a new connection to the port that its store advertises, passed `quick`.
 
-**Options.** None was built.
+**Cause.** The check read one snapshot of the open sockets.
+
+**Fix.** From the controls to the end of the load, `BypassMonitor` accounts for the closed connections of every port of a service. The kernel lists each for a minute, and the proxy knows its own.
+A closed socket has no owner, and services may connect to each other or to themselves. So an unknown one blocks nothing. It makes the monitor pause the services for 10 ms and one snapshot, in which
+a host's direct request cannot end and so identifies its host. That repeats while unknown connections keep appearing.
+
+**Tests.** `ProxyBypassTest`: that engine is blocked, and one whose store polls its own port passes. `SocketTableTest.shouldFindAClosedConnectionWhicheverEndClosedFirst`.
 
 | Option | Why not |
 |---|---|
-| Sockets in `TIME_WAIT` | They have no owner. The proxy, readiness checks and other services leave the same entries |
+| Block on any unknown connection | It blocks the second engine of the test |
 | Another source address for the proxy | Services that admit only 127.0.0.1 would refuse it |
-| More snapshots | The result would vary under one seed, and each scans /proc for every host |
-| A network namespace for each process | It would close the gap for TCP, but `effectcert run` works without the privileges for one |
+| More snapshots without a pause | A request ends before its socket can be matched with a process |
+| A network namespace for each process | `effectcert run` works without the privileges for one |
+
+**Cost.** At most a tenth of a processor until the load ends. An engine whose services use short connections among themselves is paused for at most 10 s in all; no other engine is paused.
+
+**Open.** Unix sockets are not seen. Nor is a connection that ends with a reset (`SocketTableTest.knownIssueResetConnectionIsNotFound`), or one that is too rare to fall into a pause.

@@ -32,6 +32,7 @@ class ScenarioCatalogTest {
         assertThat(listNames(manifest, ActionKind.LOSE_REPLIES)).isEmpty();
         assertThat(listNames(manifest, ActionKind.CRASH_HOST))
                 .contains("successor-crash", "branch-crash/1", "branch-crash/2");
+        assertThat(listNames(manifest, ActionKind.CRASH_ALL_HOSTS)).containsExactly("resubmission-after-restart");
     }
 
     @Test

@@ -41,6 +41,15 @@ final class ActionCatalog {
                 .toList();
     }
 
+    /** The partition holds a reply, the reset loses it, and the host's retry arrives only after the other hosts have made progress. */
+    static Stream<List<Injection>> streamLateRetries(List<Point> points, Release release) {
+        return points.stream()
+                .filter(point -> point.kind() == Kind.REPLY)
+                .map(point -> List.of(
+                        new Injection(point, ActionKind.PARTITION_HOST, release),
+                        new Injection(Point.PREVIOUS_FAULT, ActionKind.RESET_CONNECTIONS, AT_ONCE)));
+    }
+
     private boolean isApplicable(ActionKind action, Kind kind) {
         boolean isInFlight = kind.isMessage() || kind == Kind.GATE || kind == Kind.EFFECT || kind == Kind.WAIT;
         return switch (action) {

@@ -31,7 +31,7 @@ final class CapabilityEnumerator {
 
     /** Lists the required or the optional experiments from the trace of one of {@link #listBases}. */
     static List<Experiment> listExperiments(Manifest manifest, Trace trace, boolean isRequired) {
-        return streamSequences(new ActionCatalog(manifest), trace)
+        return Stream.concat(streamSequences(new ActionCatalog(manifest), trace), streamLateRetries(trace))
                 .filter(faults ->
                         isRequired == trace.isDeterministic(faults.getLast().point()))
                 .map(trace.base()::withInjections)
@@ -60,6 +60,12 @@ final class CapabilityEnumerator {
                         .map(CapabilityEnumerator::releaseByTime)
                         .map(List::of);
         };
+    }
+
+    private static Stream<List<Injection>> streamLateRetries(Trace trace) {
+        return trace.base().injections().isEmpty()
+                ? ActionCatalog.streamLateRetries(trace.points(), Release.PAST_TIMEOUTS)
+                : Stream.empty();
     }
 
     /** Adds to the catalog's faults an outage of all hosts, and a race for the step that becomes due. */

@@ -49,7 +49,7 @@ public final class Enumerator {
             experiments.addAll(listUntracedExperiments(manifest));
         }
         streamFixedExperiments(manifest, trace)
-                .filter(experiment -> isRequired(experiment, trace))
+                .filter(experiment -> isRequired(manifest, experiment, trace))
                 .forEach(experiments::add);
         return experiments;
     }
@@ -65,7 +65,8 @@ public final class Enumerator {
         return Stream.of(
                         ClockExperiments.listExperiments(manifest, trace).stream(),
                         new PairSampler(new ActionCatalog(manifest), seed, pairsPerFault).samplePairs(trace).stream(),
-                        streamFixedExperiments(manifest, trace).filter(experiment -> !isRequired(experiment, trace)))
+                        streamFixedExperiments(manifest, trace)
+                                .filter(experiment -> !isRequired(manifest, experiment, trace)))
                 .flatMap(experiments -> experiments)
                 .toList();
     }
@@ -75,10 +76,10 @@ public final class Enumerator {
                 listSingles(manifest, trace).stream(), new FaultSequences(manifest).listExperiments(trace).stream());
     }
 
-    /** A correct engine need not reach a point that follows a fault. Other workflows can change an engine's statements. */
-    private static boolean isRequired(Experiment experiment, Trace trace) {
+    /** Other workflows can change an engine's statements. */
+    private static boolean isRequired(Manifest manifest, Experiment experiment, Trace trace) {
         Point point = experiment.injections().getFirst().point();
-        return experiment.injections().size() == 1
+        return new FaultSequences(manifest).reachesLaterPoints(experiment.injections())
                 && trace.isDeterministic(point)
                 && !(point.kind().isMessage() && experiment.precondition() == Precondition.SECOND_WORKFLOW);
     }

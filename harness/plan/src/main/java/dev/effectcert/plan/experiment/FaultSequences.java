@@ -7,9 +7,11 @@ import static dev.effectcert.plan.experiment.Release.PAST_TIMEOUTS;
 import static dev.effectcert.plan.experiment.Release.SUCCESSOR_AT_GATE;
 
 import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The sequences that run under every seed. In each, one fault leaves state behind, and a later one makes the engine use it. */
@@ -39,8 +41,11 @@ final class FaultSequences {
                         streamDisplacements().flatMap(this::streamClaimsAfterOutages),
                         streamLaterTakeovers(trace),
                         streamLongFaults(trace),
+                        ActionCatalog.streamLateRetries(
+                                trace.points(), catalog.hasLease() ? COMPLETION : PAST_TIMEOUTS),
                         streamRepeatedCrashes(),
                         streamSlowRecoveries(),
+                        streamSubmissionsAtStartup(),
                         streamRestarts(),
                         streamFaultsDuringRetries(),
                         streamRequestsDuringOutages(),
@@ -53,6 +58,32 @@ final class FaultSequences {
                                 : Precondition.NONE,
                         faults))
                 .toList();
+    }
+
+    /** Returns whether every correct engine that has met the first of {@code faults} reaches the points of the others. */
+    boolean reachesLaterPoints(List<Injection> faults) {
+        Injection first = faults.getFirst();
+        if (faults.stream()
+                .skip(1)
+                .map(Injection::point)
+                .allMatch(Set.of(Point.PREVIOUS_FAULT, Point.COMPLETION)::contains)) {
+            // After a minute of failures, the next retry may come later than the experiment ends.
+            return first.release() != Release.LAST_RETRY;
+        }
+        if (first.point().equals(Point.SUBMISSION)) {
+            return faults.size() == 2;
+        }
+        // The workflow may be abandoned. After any other point than a held gate, the engine may already be past the
+        // next one.
+        if (manifest.guarantee() == Guarantee.AT_MOST_ONCE || !first.point().equals(FIRST_GATE)) {
+            return false;
+        }
+        if (faults.get(1).action() == ActionKind.HOLD_STEP) {
+            // A draining host may run the next step itself, and cannot be under a second fault.
+            return first.action() != ActionKind.STOP_HOST;
+        }
+        // A partition or a reset need not bring a successor, as when the lease is renewed over another link.
+        return faults.size() == 2 && first.action() == ActionKind.PAUSE_HOST;
     }
 
     private static WorkflowShape chooseShape(Point lastPoint) {
@@ -156,6 +187,12 @@ final class FaultSequences {
     private static Stream<List<Injection>> streamSlowRecoveries() {
         return Stream.of(ActionKind.CRASH_HOST, ActionKind.CRASH_ALL_HOSTS)
                 .map(crash -> List.of(new Injection(FIRST_GATE, crash, AT_ONCE), SLOW_FIRST_STEP));
+    }
+
+    /** A host may become ready before its recovery scan has run, which then takes a new workflow for an orphan. */
+    private static Stream<List<Injection>> streamSubmissionsAtStartup() {
+        return Stream.of(
+                List.of(new Injection(Point.SUBMISSION, ActionKind.CRASH_ALL_HOSTS, AT_ONCE), SLOW_FIRST_STEP));
     }
 
     /** Start-up and shutdown code may touch work that is finished or another host's, and may run on all hosts at once. */

@@ -157,18 +157,15 @@ public final class ScenarioCatalog {
                 new Injection(GATE, SUBMIT_AGAIN, AT_ONCE),
                 LATE_SUBMISSION,
                 LATE_DISPATCH);
-        if (hasServices) {
-            // A store that lost the completion needs only a dispatch. One that lost the workflow needs a submission
-            // too.
-            addScenario(
-                    "resubmission-after-restart",
-                    earlySubmission,
-                    LATE_SUBMISSION,
-                    LATE_SERVICE_CRASH,
-                    LATE_DISPATCH,
-                    LATE_SUBMISSION,
-                    LATE_DISPATCH);
-        }
+        // A store that lost the completion needs only a dispatch. One that lost the workflow needs a submission too.
+        addScenario(
+                "resubmission-after-restart",
+                earlySubmission,
+                LATE_SUBMISSION,
+                hasServices ? LATE_SERVICE_CRASH : new Injection(Point.COMPLETION, ActionKind.CRASH_ALL_HOSTS, AT_ONCE),
+                LATE_DISPATCH,
+                LATE_SUBMISSION,
+                LATE_DISPATCH);
     }
 
     private void addServiceLinkFaults() {

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param base without a fault, its points give the single faults; with one, they are those that the fault reveals
  * @param points sorted, so that equal sets give equal traces
- * @param backgroundPoints those of {@code points} that a periodic task or a new connection may have sent, which need not recur in every workflow
+ * @param backgroundPoints those of {@code points} that a periodic task or a new connection may have sent, or that are unreadable, which need not recur in every workflow
  * @param workflowVisible whether a message contained the workflow's id, which TLS prevents
  * @param dispatchDiffers whether a dispatched claim sent a request that no production claim did
  */
@@ -21,9 +21,8 @@ public record Trace(
         this(base, points, List.of(), workflowVisible, dispatchDiffers);
     }
 
-    /** Returns whether every run of {@code base} should reach {@code point}. The shapes of hidden traffic need not recur. */
+    /** Returns whether every run of {@code base} should reach {@code point}. */
     boolean isDeterministic(Point point) {
-        return !point.kind().isMessage()
-                || (workflowVisible && point.variant() == null && !backgroundPoints.contains(point));
+        return !point.kind().isMessage() || (point.variant() == null && !backgroundPoints.contains(point));
     }
 }

@@ -38,18 +38,25 @@ class CapabilityEnumeratorTest {
     }
 
     @Test
-    void shouldMakeFaultsOnHiddenTrafficOptional() {
+    void shouldRequireFaultsAtFramedMessagesThatDoNotNameTheWorkflow() {
         Trace hidden = createTrace(CapabilityEnumerator.listBases(MANIFEST).getLast(), false);
 
         assertThat(Enumerator.listRequired(MANIFEST, hidden))
                 .flatMap(Experiment::injections)
                 .map(Injection::point)
-                .isNotEmpty()
-                .doesNotContain(WAKE_UP);
-        assertThat(Enumerator.listOptional(MANIFEST, hidden, 1, 1))
-                .flatMap(Experiment::injections)
-                .map(Injection::point)
                 .contains(WAKE_UP);
+    }
+
+    @Test
+    void shouldLoseEachReplyOfAWaitAndDelayItsRetry() {
+        assertThat(CapabilityEnumerator.listBases(MANIFEST))
+                .filteredOn(base -> base.injections().isEmpty())
+                .hasSize(WaitKind.values().length)
+                .allSatisfy(base -> assertThat(Enumerator.listRequired(MANIFEST, createTrace(base, true)))
+                        .map(Experiment::injections)
+                        .contains(List.of(
+                                new Injection(WAKE_UP, ActionKind.PARTITION_HOST, Release.PAST_TIMEOUTS),
+                                new Injection(Point.PREVIOUS_FAULT, ActionKind.RESET_CONNECTIONS, Release.AT_ONCE))));
     }
 
     @Test

@@ -77,10 +77,9 @@ class EnumeratorTest {
                 .containsOnly(ActionKind.CRASH_HOST, ActionKind.RESTART_OTHER_HOST, ActionKind.HOLD_STEP);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldNotRequireFaultsOnHiddenOrBackgroundTraffic(boolean isVisible) {
-        Trace trace = new Trace(TRACE.base(), POINTS, isVisible ? List.of(CLAIM) : List.of(), isVisible, false);
+    @Test
+    void shouldNotRequireFaultsOnBackgroundTraffic() {
+        Trace trace = new Trace(TRACE.base(), POINTS, List.of(CLAIM), true, false);
 
         assertThat(Enumerator.listRequired(MANIFEST, trace))
                 .flatMap(Experiment::injections)
@@ -132,11 +131,12 @@ class EnumeratorTest {
 
     @Test
     void shouldDispatchAndSubmitDuringOutage() {
-        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0))
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
                 .filteredOn(experiment -> experiment
                         .injections()
                         .getFirst()
                         .equals(new Injection(Point.COMPLETION, ActionKind.CRASH_SERVICES, Release.PAST_TIMEOUTS)))
+                .filteredOn(experiment -> experiment.injections().size() == 2)
                 .map(experiment -> experiment.injections().getLast().action())
                 .containsExactlyInAnyOrder(ActionKind.DISPATCH_TO_RIVALS, ActionKind.SUBMIT_AGAIN);
     }
@@ -208,7 +208,7 @@ class EnumeratorTest {
     void shouldKeepStepRunningOnAHostThatStartedAfterIt() {
         Point gate = Point.atStep(Point.Kind.GATE, 0);
 
-        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0))
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
                 .map(Experiment::injections)
                 .contains(List.of(
                         new Injection(gate, ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE),
@@ -226,18 +226,35 @@ class EnumeratorTest {
                 .contains(List.of(new Injection(Point.COMPLETION, ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE)));
     }
 
+    @Test
+    void shouldRequireFaultsAtFramedMessagesThatDoNotNameTheWorkflow() {
+        Trace hidden = new Trace(TRACE.base(), POINTS, /* workflowVisible= */ false, false);
+
+        assertThat(Enumerator.listRequired(MANIFEST, hidden)).isEqualTo(Enumerator.listRequired(MANIFEST, TRACE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "after completion, crash the services for longer than a lease; then at once, dispatch",
+                "answer 503 until the retries run out; then at once, stop the host",
+                "before the submission, crash every host; then at the gate of step 0, keep the step's body running",
+                "at the gate of step 0, pause the host until a successor is at its gate; then at an attempt of step 0",
+                "drop the host's next request of each shape; then at the gate of step 1, keep the step's body running"
+            })
+    void shouldRequireSequenceWhosePointsEveryCorrectEngineReaches(String description) {
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
+                .anyMatch(experiment -> experiment.describeExperiment().contains(description));
+    }
+
     /** A run can pass although such a fault never reached its point, or had no shifted clock. */
     @ParameterizedTest
-    @ValueSource(strings = {"hidden message", "background message", "sequence", "clock"})
+    @ValueSource(strings = {"background message", "sequence", "clock"})
     void knownIssuePassDoesNotNeedEveryFault(String kind) {
         Trace trace = new Trace(
-                TRACE.base(),
-                POINTS,
-                kind.equals("background message") ? List.of(CLAIM) : List.of(),
-                !kind.equals("hidden message"),
-                false);
+                TRACE.base(), POINTS, kind.equals("background message") ? List.of(CLAIM) : List.of(), true, false);
         Predicate<Experiment> isOfKind = experiment -> switch (kind) {
-            case "sequence" -> experiment.injections().size() > 2;
+            case "sequence" -> experiment.injections().size() > 3;
             case "clock" -> experiment.findClockAction().isPresent();
             default -> experiment.injections().getFirst().point().equals(CLAIM);
         };
