@@ -37,7 +37,7 @@ public final class ProcessGroup implements AutoCloseable {
     /** -1 if the leader exited before this was read. */
     private final long leaderStartTime;
 
-    private final String marker;
+    private final GroupMarker marker;
     private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     /** Once set, no signal is sent, because the pids may be reused. */
     private boolean membersExited;
@@ -46,7 +46,7 @@ public final class ProcessGroup implements AutoCloseable {
     /** The members at the start of the termination, which may lose the parents by which they were found. */
     private List<ProcessStat> knownMembers = List.of();
 
-    private ProcessGroup(Process leader, String marker) {
+    private ProcessGroup(Process leader, GroupMarker marker) {
         this.leader = leader;
         this.marker = marker;
         leaderPid = Math.toIntExact(leader.pid());
@@ -58,17 +58,19 @@ public final class ProcessGroup implements AutoCloseable {
     public static ProcessGroup start(ProcessSpec spec) throws IOException {
         Watchdog.ensureStarted();
         CappedLog.openFile(spec.logFile()).close();
-        String marker = Watchdog.MARKER_PREFIX + GROUP_COUNT.incrementAndGet() + "/";
+        GroupMarker marker = new GroupMarker(GROUP_COUNT.incrementAndGet());
         // A new child leads no group, so setsid executes the command without forking and the pid stays the same.
-        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of("setsid", "--"), spec.command().stream())
-                        .toList())
+        ProcessBuilder builder = new ProcessBuilder(
+                        Stream.of(List.of("setsid", "--"), marker.createCommandPrefix(), spec.command())
+                                .flatMap(List::stream)
+                                .toList())
                 .directory(spec.workingDirectory().toFile())
                 .redirectInput(Path.of("/dev/null").toFile())
                 .redirectErrorStream(true);
         builder.environment().clear();
         builder.environment().putAll(spec.environment());
-        builder.environment().put(Watchdog.MARKER_VARIABLE, marker);
-        ProcessGroup group = new ProcessGroup(builder.start(), Watchdog.MARKER_VARIABLE + "=" + marker);
+        builder.environment().put(Watchdog.MARKER_VARIABLE, marker.getVariableValue());
+        ProcessGroup group = new ProcessGroup(builder.start(), marker);
         try {
             Watchdog.addGroup(group.leaderPid);
         } catch (IOException e) {

@@ -90,6 +90,10 @@ record ProcessStat(
         return readFile(Path.of("/proc/" + pid + "/environ")).orElse("").contains(text);
     }
 
+    boolean hasLimit(String value) {
+        return readFile(Path.of("/proc/" + pid + "/limits")).orElse("").contains(" " + value + " ");
+    }
+
     /** The kernel unblocks a signal while a thread waits for it, so the mask is read on both sides of the wait channel. */
     private boolean defersSignal(Signal signal) {
         return signal.isInMask(blockedSignals)

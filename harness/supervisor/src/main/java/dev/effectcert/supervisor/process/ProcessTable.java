@@ -32,12 +32,11 @@ public final class ProcessTable {
     }
 
     /**
-     * Returns the leader, {@code knownMembers}, the orphans whose environment contains {@code marker}, and, transitively, their children and
-     * the processes in their sessions. The marker alone would miss programs that overwrite their environment, as
-     * PostgreSQL does. A process that has {@code leaderPid} but not {@code leaderStartTime} is unrelated.
+     * Returns the leader, {@code knownMembers}, the orphans that have {@code marker}, and, transitively, their children and
+     * the processes in their sessions. A process that has {@code leaderPid} but not {@code leaderStartTime} is unrelated.
      */
     static List<ProcessStat> findMembers(
-            int leaderPid, long leaderStartTime, String marker, List<ProcessStat> knownMembers) {
+            int leaderPid, long leaderStartTime, GroupMarker marker, List<ProcessStat> knownMembers) {
         List<ProcessStat> processes = scanProcesses(System.nanoTime());
         Set<Integer> pids = new HashSet<>();
         // The kernel reuses the pid of an exited leader only once its session is empty.
@@ -47,7 +46,7 @@ public final class ProcessTable {
         }
         for (ProcessStat process : processes) {
             if (knownMembers.stream().anyMatch(process::isSameProcess)
-                    || (ADOPTER_PIDS.contains(process.parentPid()) && process.hasInEnvironment(marker))) {
+                    || (ADOPTER_PIDS.contains(process.parentPid()) && marker.marksProcess(process))) {
                 pids.add(process.pid());
             }
         }

@@ -36,7 +36,8 @@ final class Watchdog {
                         "-c",
                         readScript(),
                         "effectcert-watchdog",
-                        MARKER_VARIABLE + "=" + MARKER_PREFIX)
+                        MARKER_VARIABLE + "=" + MARKER_PREFIX,
+                        GroupMarker.LIMIT_PREFIX)
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.DISCARD);
         builder.environment().keySet().retainAll(Set.of("PATH"));

@@ -12,7 +12,7 @@ if [[ $1 == start ]]; then
   # By default Redis replies before it syncs, and a crash would undo acknowledged writes.
   # The last value of an option holds, so these follow the manifest's, which can include a file.
   exec redis-server --bind 127.0.0.1 --port "$EFFECTCERT_PORT" --dir "$EFFECTCERT_DATA_DIRECTORY" --save "" "${@:2}" \
-    --appendonly yes --appendfsync always --no-appendfsync-on-rewrite no
+    --appendonly yes --appendfsync always --no-appendfsync-on-rewrite no --daemonize no
 fi
 shopt -s nocasematch
 while (($#)); do

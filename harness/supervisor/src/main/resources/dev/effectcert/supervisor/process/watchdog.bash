@@ -1,5 +1,5 @@
 # Reads "add PID" and "remove PID" lines. At end of file the owning JVM has exited, and every process of the remaining
-# groups is killed. $1 is the prefix of the owner's environment markers. Membership is defined as in ProcessTable.
+# groups is killed. $1 and $2 are the prefixes of the owner's two markers. Membership is defined as in ProcessTable.
 trap '' HUP INT TERM
 declare -A roots=() stopped=()
 while read -r operation pid; do
@@ -32,7 +32,8 @@ while ((changed)); do
       candidates+=("$directory/environ")
     fi
   done
-  for file in $(grep -lszF -- "$1" /dev/null "${candidates[@]}"); do
+  for file in $(grep -lszF -- "$1" /dev/null "${candidates[@]}") \
+    $(grep -lsE -- " $2[0-9]{7} " /dev/null "${candidates[@]/%environ/limits}"); do
     roots[${file//[^0-9]/}]=1 changed=1
   done
 done

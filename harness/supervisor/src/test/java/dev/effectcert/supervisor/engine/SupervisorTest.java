@@ -131,7 +131,12 @@ class SupervisorTest {
 
     @Tag("adapters")
     @ParameterizedTest
-    @ValueSource(strings = {"--requirepass,two words", "--RequirePass secret", "--user,default,on,>secret,+@all"})
+    @ValueSource(
+            strings = {
+                "--requirepass,two words",
+                "--RequirePass secret,--daemonize,yes",
+                "--user,default,on,>secret,+@all"
+            })
     void shouldFindARedisWithAPasswordReady(String arguments) {
         createService(new ServiceSpec(
                 "store",

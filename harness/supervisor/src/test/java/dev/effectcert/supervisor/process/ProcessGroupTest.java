@@ -19,12 +19,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ProcessGroupTest {
-    /** The leader, a child, a child in its own session with no environment, and a daemon. */
+    /** The leader, a child, and with no environment a child in its own session and a daemon. */
     private static final String TREE_SCRIPT = """
             echo $$ >>pids
             sleep 300 & echo $! >>pids
             env -i setsid sh -c 'echo $$ >>pids; exec sleep 300' &
-            (setsid sleep 300 & echo $! >daemon); cat daemon >>pids
+            (env -i setsid sleep 300 & echo $! >daemon); cat daemon >>pids
             wait
             """;
 
@@ -104,10 +104,10 @@ class ProcessGroupTest {
             List<Integer> pids = awaitPids(directory);
             ProcessStat leader = ProcessStat.findProcess((int) group.getPid()).orElseThrow();
 
-            assertThat(ProcessTable.findMembers(leader.pid(), leader.startTime(), "absent-marker", List.of()))
+            assertThat(ProcessTable.findMembers(leader.pid(), leader.startTime(), new GroupMarker(0), List.of()))
                     .extracting(ProcessStat::pid)
                     .contains(pids.getFirst());
-            assertThat(ProcessTable.findMembers(leader.pid(), leader.startTime() - 1, "absent-marker", List.of()))
+            assertThat(ProcessTable.findMembers(leader.pid(), leader.startTime() - 1, new GroupMarker(0), List.of()))
                     .isEmpty();
         }
     }
