@@ -175,6 +175,7 @@ final class NamespaceSandbox implements Sandbox {
         this.failureHandler = failureHandler;
         resources.addSandbox(this);
         monitor.startPolling(limitHandler, failureHandler, resources::checkMemory);
+        monitor.startLimiter(new BusyThreadLimiter(namespaces.getInitPid()));
     }
 
     ResourceMonitor getMonitor() {

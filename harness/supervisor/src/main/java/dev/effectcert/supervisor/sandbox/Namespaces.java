@@ -56,6 +56,10 @@ final class Namespaces implements AutoCloseable {
         return Path.of("/proc/" + init.pid() + "/root/proc");
     }
 
+    long getInitPid() {
+        return init.pid();
+    }
+
     boolean isAlive() {
         return init.isAlive();
     }

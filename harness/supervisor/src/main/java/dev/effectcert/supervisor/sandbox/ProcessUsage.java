@@ -71,9 +71,13 @@ record ProcessUsage(Path procDirectory) {
     }
 
     private Stream<Path> listProcesses() {
-        return listNames(procDirectory)
+        return listNumberedEntries(procDirectory);
+    }
+
+    static Stream<Path> listNumberedEntries(Path directory) {
+        return listNames(directory)
                 .filter(name -> Character.isDigit(name.charAt(0)))
-                .map(procDirectory::resolve);
+                .map(directory::resolve);
     }
 
     private static Stream<String> listNames(Path directory) {

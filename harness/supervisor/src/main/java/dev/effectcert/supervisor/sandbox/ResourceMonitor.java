@@ -14,8 +14,9 @@ import java.util.function.LongSupplier;
 final class ResourceMonitor {
     private static final int SHORT_INTERVAL_MS = 250;
     private static final int LONG_INTERVAL_MS = 1000;
-    /** One more than the directory traversals, so that they never delay the measurement of memory. */
-    private static final int THREAD_COUNT = 3;
+    private static final int BUSY_INTERVAL_MS = 2000;
+    /** One more than the traversals of directories and threads, so that they never delay the measurement of memory. */
+    private static final int THREAD_COUNT = 4;
 
     private final List<Gauge> gauges;
     private final Map<String, Long> usagesByLimit = new ConcurrentHashMap<>();
@@ -58,6 +59,11 @@ final class ResourceMonitor {
                     gauge.intervalMs(),
                     TimeUnit.MILLISECONDS);
         }
+    }
+
+    void startLimiter(BusyThreadLimiter limiter) {
+        var _ = executor.scheduleWithFixedDelay(
+                limiter::updateAffinities, BUSY_INTERVAL_MS, BUSY_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     void stopPolling() {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.supervisor.process.ProcessGroup;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,7 +100,7 @@ class SandboxTest extends SandboxFixture {
     @Test
     void shouldPauseResumeAndKillADaemonizedProcess() throws Exception {
         openSandbox("{}");
-        ProcessGroup group = startScript("(setsid sleep 300 & echo $! >/tmp/pid); echo ready; sleep 300");
+        ProcessGroup group = startScript("(env -i setsid sleep 300 & echo $! >/tmp/pid); echo ready; sleep 300");
         awaitOutput("ready\n");
         String printState = "cut -d ' ' -f 3 /proc/$(</tmp/pid)/stat";
 
@@ -143,6 +144,36 @@ class SandboxTest extends SandboxFixture {
         sandbox.startMonitor(event::complete, event::completeExceptionally);
         startScript(script + "; sleep 300");
         assertThat(event.get().limit()).isEqualTo(limit);
+    }
+
+    @Test
+    void shouldKeepManyBusyThreadsOnHalfOfTheProcessors() throws Exception {
+        openSandbox("{}");
+        int processorCount = Integer.parseInt(runScript("nproc").strip());
+        ProcessGroup group = startScript("""
+                for i in 1 2; do (until [[ -e /tmp/stop ]]; do :; done; exec sleep 300) & done
+                echo $! >/tmp/busy; echo $$ >/tmp/idle; echo ready; wait
+                """);
+        awaitOutput("ready\n");
+        long memberPid = ProcessHandle.of(group.getPid())
+                .orElseThrow()
+                .children()
+                .findFirst()
+                .orElseThrow()
+                .pid();
+        BusyThreadLimiter limiter = new BusyThreadLimiter(memberPid, 1);
+
+        await().forever().until(() -> countAllowedProcessors(limiter, "busy") == Math.ceilDiv(processorCount, 2));
+        assertThat(countAllowedProcessors(limiter, "idle")).isEqualTo(processorCount);
+
+        runScript("touch /tmp/stop");
+        await().forever().until(() -> countAllowedProcessors(limiter, "busy") == processorCount);
+    }
+
+    private int countAllowedProcessors(BusyThreadLimiter limiter, String pidFile) throws Exception {
+        limiter.updateAffinities();
+        String mask = runScript("sed -n 's/Cpus_allowed://p' /proc/$(</tmp/%s)/status".formatted(pidFile));
+        return new BigInteger(mask.replaceAll("\\W", ""), 16).bitCount();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.effectcert.supervisor.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.supervisor.Machine;
@@ -65,9 +66,14 @@ class SharedResourcesTest extends SandboxFixture {
         assertOnlyNeighborRuns();
     }
 
+    /** They must not continue once a write can have failed, so only a quota for each run would fix this. */
     @Test
-    void shouldNotLetOtherRunsContinueIfTheDiskWasFull() {
-        assertThat(reclaimDiskSpace(0)).isFalse();
+    void knownIssueAllocationOfTheWholeDiskEndsOtherRuns() {
+        assertThatThrownBy(() -> assertThat(reclaimDiskSpace(0))
+                        .as("other runs continue")
+                        .isTrue())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("other runs continue");
     }
 
     private boolean reclaimDiskSpace(long freeBytes) {
