@@ -70,6 +70,15 @@ class LauncherTest {
     }
 
     @Test
+    void shouldRandomizeTheAddressOfADaemonsClassMetadata() throws Exception {
+        List<String> command = List.of("EFFECTCERT_JAVA_OPTIONS=-XX:+PrintFlagsFinal", LAUNCHER, "agent", "--help");
+        try (CommandProcess agent = new CommandProcess(directory, command)) {
+            agent.assertExitCode(0);
+            assertThat(agent.readStderr()).containsPattern("ArchiveRelocationMode += 1 ");
+        }
+    }
+
+    @Test
     void shouldRefusePlanOfBuildWithMissingFile() throws Exception {
         Path manifestFile = Files.copy(
                 CommandProcess.LAUNCHER.resolveSibling("engines/reference/engine.yaml"),
