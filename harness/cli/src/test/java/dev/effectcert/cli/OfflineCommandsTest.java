@@ -1,6 +1,7 @@
 package dev.effectcert.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.EvidenceRecord;
@@ -91,6 +92,14 @@ class OfflineCommandsTest {
                 .startsWith("Verified")
                 .contains(fingerprint)
                 .doesNotContain("does not show");
+    }
+
+    /** A key that no lab owns has signed the directory. */
+    @Test
+    void knownIssueUnauthenticatedSignerExitsWith0() {
+        assertThatThrownBy(() -> runCommand(1, "verify"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("but was: 0");
     }
 
     @Test

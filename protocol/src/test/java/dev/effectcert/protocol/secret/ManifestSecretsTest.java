@@ -1,6 +1,7 @@
 package dev.effectcert.protocol.secret;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,15 @@ class ManifestSecretsTest {
         assertThat(SecretPatterns.redactCommand(command)).isEqualTo(expected);
         assertThat(SecretPatterns.redactCommand(expected)).isEqualTo(expected);
         assertThat(secrets.createRedactor().apply("sent hunter2")).isEqualTo("sent (redacted)");
+    }
+
+    @Test
+    void knownIssuePasswordWithoutAnOptionNameIsPublished() {
+        assertThatThrownBy(() -> assertThat(SecretPatterns.redactCommand(List.of("host", "-p", "hunter2")))
+                        .as("the command")
+                        .doesNotContain("hunter2"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("the command");
     }
 
     @Test
