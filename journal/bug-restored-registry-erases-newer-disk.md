@@ -16,7 +16,10 @@ were committed. Both branches can also use one term, and then hold different ent
 - If both branches have writes, nothing is chosen: the majority continues, the other witness reports `registry-diverged` with its files unchanged,
   and `lab recover` says how to choose.
 - If Raft is about to truncate a write that no log proves committed, the member copies its storage first. That covers the last second of a
-  disk, and disks last written by 0.3.0. The operator must then put that copy in place.
+  disk. The operator must then put that copy in place.
+- An entry of 0.3.0 has no commit index, and counts as committed. At first it counted as uncommitted, and an independent test lost four verdicts of such a disk
+  to that copy (`LogHistoryTest`; the tester's script now gets them back). If a member stopped for the upgrade with an uncommitted write that a later leader had replaced,
+  it can now be `registry-diverged`, or that write can take effect.
 
 An independent test of the fix found that a restored lab could write by itself: a coordinator with an empty disk expired a build before the agent with the receipts had started, so the newer disk
 needed the operator's choice. No build now expires in an epoch until every node's receipts have been compared, or `buildRetention` has passed (`RollbackDetectorTest.shouldHaveAPendingComparisonWhileANodeIsDown`).

@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * Which leader created each entry of a log, the compacted entries included. A term alone does not identify a leader,
  * because members that were restored from a backup use its later terms again. Part of the storage format.
  *
- * @param commitIndex a lower bound
+ * @param commitIndex a lower bound, except that it covers every entry of version 0.3.0 or earlier
  * @param lastWriteIndex an upper bound on the index of the last {@link Command.PutEntry}
  */
 record LogHistory(List<Segment> segments, long lastIndex, long commitIndex, long lastWriteIndex) {
     static final LogHistory EMPTY = new LogHistory(List.of(), -1, -1, -1);
 
     private static final int CALL_COUNTER_BITS = 24;
+    /** Until version 0.3.0, a call id was only a counter. */
+    private static final long HAS_COMMIT_INDEX = 1L << 62;
 
     /**
      * The entries from {@code firstIndex} to the next segment.
@@ -47,7 +49,9 @@ record LogHistory(List<Segment> segments, long lastIndex, long commitIndex, long
 
     /** Ratis stores a call id in each entry, which makes the leader's commit index durable without another fsync. */
     static long createCallId(long commitIndex, long callCount) {
-        return commitIndex << CALL_COUNTER_BITS | (callCount & ((1L << CALL_COUNTER_BITS) - 1));
+        return HAS_COMMIT_INDEX
+                | Math.max(0, commitIndex) << CALL_COUNTER_BITS
+                | (callCount & ((1L << CALL_COUNTER_BITS) - 1));
     }
 
     LogHistory withEntry(LogEntryProto entry) {
@@ -56,12 +60,16 @@ record LogHistory(List<Segment> segments, long lastIndex, long commitIndex, long
         }
         StateMachineLogEntryProto call = entry.getStateMachineLogEntry();
         String leaderId = HexFormat.of().formatHex(call.getClientId().toByteArray());
+        // An entry without a commit index may have been acknowledged, so it must not be left to Raft's truncation.
+        long committedIndex = (call.getCallId() & HAS_COMMIT_INDEX) == 0
+                ? entry.getIndex()
+                : (call.getCallId() ^ HAS_COMMIT_INDEX) >>> CALL_COUNTER_BITS;
         return withEntry(
                         entry.getTerm(),
                         entry.getIndex(),
                         leaderId,
                         RegistryStateMachine.decodeCommand(entry) instanceof Command.PutEntry)
-                .withCommitIndex(call.getCallId() >>> CALL_COUNTER_BITS);
+                .withCommitIndex(committedIndex);
     }
 
     LogHistory withEntry(long term, long index, String leaderId, boolean isWrite) {
