@@ -96,7 +96,16 @@ public record HttpCall(RoutingContext routing, Context eventLoop) {
         Pipe<Buffer> pipe = stream.pipe();
         return vertx.fileSystem()
                 .open(file.toString(), new OpenOptions().setTruncateExisting(true))
-                .compose(pipe::to);
+                .compose(output -> pipe.to(output).compose(_ -> checkLength(file, output.getWritePos())));
+    }
+
+    /** A pipe ignores the failure of a write that completes after its source has ended. */
+    private static Future<Void> checkLength(Path file, long expectedBytes) {
+        long length = file.toFile().length();
+        return length == expectedBytes
+                ? Future.succeededFuture()
+                : Future.failedFuture(new IOException(
+                        "only %d of %d bytes were written; the disk may be full".formatted(length, expectedBytes)));
     }
 
     /** Returns the declared size of the body, and refuses a request without one or above {@code maxBytes}. */

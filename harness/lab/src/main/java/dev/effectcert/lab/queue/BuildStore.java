@@ -32,6 +32,9 @@ public final class BuildStore {
     private final Set<String> expiredDigests = ConcurrentHashMap.newKeySet();
     private final Map<BuildKey, Integer> expiryCounts = new ConcurrentHashMap<>();
 
+    /** A cancellation records no time, so this epoch remembers when it last saw each build in use. */
+    private final Map<String, Instant> lastUsesByDigest = new ConcurrentHashMap<>();
+
     public BuildStore(RegistrySession session, RunStore runs) {
         this.session = session;
         this.runs = runs;
@@ -87,13 +90,17 @@ public final class BuildStore {
 
     /** Expires the builds that no run has needed, and no team has uploaded, since {@code threshold}. */
     public synchronized void expireBuilds(Instant threshold) {
+        runs.listUnfinishedRuns().forEach(run -> lastUsesByDigest.put(run.spec().archiveDigest(), Instant.now()));
+        lastUsesByDigest.values().removeIf(threshold::isAfter);
         Set<String> neededDigests = Stream.concat(
                         runs.listUnfinishedRuns(),
                         runs.listRuns().filter(run -> !getLastUse(run).isBefore(threshold)))
                 .map(run -> run.spec().archiveDigest())
                 .collect(Collectors.toSet());
         for (BuildRecord build : unexpiredRecords.values()) {
-            if (build.uploadedAt().isBefore(threshold) && !neededDigests.contains(build.archiveDigest())) {
+            if (build.uploadedAt().isBefore(threshold)
+                    && !neededDigests.contains(build.archiveDigest())
+                    && !lastUsesByDigest.containsKey(build.archiveDigest())) {
                 writeRecord(build.withState(State.EXPIRED));
             }
         }

@@ -171,6 +171,19 @@ class StoresTest extends RegistryFixture {
     }
 
     @Test
+    void shouldRetainABuildFromTheCancellationOfItsQueuedRun() {
+        Build build = storeBuild("red", "build", 20);
+        builds.queueRun(createSpec("run", "red", build));
+        Instant threshold = Instant.now();
+        builds.expireBuilds(threshold);
+
+        runs.cancelRun("run");
+        builds.expireBuilds(threshold);
+
+        assertThat(builds.findBuild("red", "build")).hasValue(build);
+    }
+
+    @Test
     void shouldExpireButNeverOfferAnInterruptedUpload() {
         Build build = createBuild("red", "build");
         quota.reserveArchive("red", build, 1);
