@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
  */
 final class BusyThreadLimiter {
     private static final int MAX_BUSY_THREADS_PER_PROCESSOR = 2;
+    private static final int MAX_BUSY_INTERVALS = 4;
     private static final int MASK_BYTES = 1024;
     private static final Pattern RUNNABLE_STATUS =
             Pattern.compile("\nState:\tR.*\nvoluntary_ctxt_switches:\t(\\d+)", Pattern.DOTALL);
@@ -32,6 +33,7 @@ final class BusyThreadLimiter {
     private final Optional<Path> pidNamespace;
     private final int maxBusyCount;
     private final Map<Integer, BitSet> originalMasksByThread = new HashMap<>();
+    private final Map<Integer, Integer> busyIntervalsByThread = new HashMap<>();
     private Map<Integer, Long> sleepCountsByThread = Map.of();
 
     BusyThreadLimiter(long initPid) {
@@ -46,8 +48,8 @@ final class BusyThreadLimiter {
                 .filter(namespace -> !findPidNamespace(Path.of("/proc/self")).equals(Optional.of(namespace)));
     }
 
-    /** A thread is busy if it has not slept since the previous call. */
-    void updateAffinities() {
+    /** A thread is busy if it has not slept since the previous call. Returns whether too many have been busy in several calls. */
+    boolean updateAffinities() {
         BitSet processors = getAffinity(ProcessHandle.current().pid());
         Map<Integer, Long> previousCounts = sleepCountsByThread;
         sleepCountsByThread = countRunnableThreadsOfMachine() > maxBusyCount ? readSleepCounts() : Map.of();
@@ -71,7 +73,13 @@ final class BusyThreadLimiter {
         for (int thread : busyThreads) {
             originalMasksByThread.putIfAbsent(thread, getAffinity(thread));
             setAffinity(thread, half);
+            busyIntervalsByThread.merge(thread, 1, Integer::sum);
         }
+        busyIntervalsByThread.keySet().retainAll(busyThreads);
+        return busyIntervalsByThread.values().stream()
+                        .filter(count -> count > MAX_BUSY_INTERVALS)
+                        .count()
+                > maxBusyCount;
     }
 
     /** Reads the runnable threads from the machine's /proc, because the ids in the sandbox's are not valid here. */

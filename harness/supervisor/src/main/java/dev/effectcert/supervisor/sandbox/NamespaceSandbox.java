@@ -175,7 +175,7 @@ final class NamespaceSandbox implements Sandbox {
         this.failureHandler = failureHandler;
         resources.addSandbox(this);
         monitor.startPolling(limitHandler, failureHandler, resources::checkMemory);
-        monitor.startLimiter(new BusyThreadLimiter(namespaces.getInitPid()));
+        monitor.startLimiter(new BusyThreadLimiter(namespaces.getInitPid()), () -> resources.stopBusyRun(this));
     }
 
     ResourceMonitor getMonitor() {

@@ -61,9 +61,16 @@ final class ResourceMonitor {
         }
     }
 
-    void startLimiter(BusyThreadLimiter limiter) {
+    void startLimiter(BusyThreadLimiter limiter, Runnable overloadListener) {
         var _ = executor.scheduleWithFixedDelay(
-                limiter::updateAffinities, BUSY_INTERVAL_MS, BUSY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                () -> {
+                    if (limiter.updateAffinities()) {
+                        overloadListener.run();
+                    }
+                },
+                BUSY_INTERVAL_MS,
+                BUSY_INTERVAL_MS,
+                TimeUnit.MILLISECONDS);
     }
 
     void stopPolling() {

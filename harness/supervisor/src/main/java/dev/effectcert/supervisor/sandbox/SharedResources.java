@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops the run that uses most of the machine's memory or disk when that runs out, so that the other runs continue. The
+ * Stops the run that uses most of the machine's memory, disk or processors when those run out, so that the other runs continue. The
  * limits of the runs do not prevent this, because their sum may exceed the machine. Thread-safe.
  */
 final class SharedResources {
@@ -46,6 +46,13 @@ final class SharedResources {
                         .formatted(availableMib, sandbox.getMonitor().getMemoryMib()));
             }
         });
+    }
+
+    /** Even on half of the processors, busy loops delay every thread that the kernel places beside them. */
+    synchronized void stopBusyRun(NamespaceSandbox sandbox) {
+        if (sandboxes.size() > 1 && sandboxes.contains(sandbox)) {
+            sandbox.failRun("this run's threads that never sleep outnumber the processors, which other runs need too");
+        }
     }
 
     /** Returns whether it has restored {@code minFreeBytes} before any other run can have lacked space. */

@@ -164,6 +164,7 @@ class SandboxTest extends SandboxFixture {
         BusyThreadLimiter limiter = new BusyThreadLimiter(memberPid, 1);
 
         await().forever().until(() -> countAllowedProcessors(limiter, "busy") == Math.ceilDiv(processorCount, 2));
+        await().forever().until(limiter::updateAffinities);
         assertThat(countAllowedProcessors(limiter, "idle")).isEqualTo(processorCount);
 
         runScript("touch /tmp/stop");

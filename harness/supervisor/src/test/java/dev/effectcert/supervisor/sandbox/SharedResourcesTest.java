@@ -56,6 +56,15 @@ class SharedResourcesTest extends SandboxFixture {
     }
 
     @Test
+    void shouldStopABusyRunUnlessItIsAlone() throws Exception {
+        resources.stopBusyRun((NamespaceSandbox) sandbox);
+        resources.stopBusyRun((NamespaceSandbox) neighbor.sandbox);
+
+        assertThat(failure.get()).hasMessageContaining("never sleep");
+        assertOnlyNeighborRuns();
+    }
+
+    @Test
     void shouldDeleteTheDataOfOnlyTheHeaviestRunWhenTheDiskFills() throws Exception {
         assertThat(resources.reclaimDiskSpace(() -> MIN_FREE_BYTES, MIN_FREE_BYTES))
                 .isFalse();
