@@ -6,6 +6,7 @@ import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ class WriteStreamTest {
                 .requestHandler(request -> HttpCall.writeStream(vertx, request, Path.of("/dev/full"))
                         .onComplete(copy))
                 .listen(0, "127.0.0.1"));
-        try (Socket client = new Socket("127.0.0.1", server.actualPort())) {
+        try (Socket client = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.actualPort())) {
             client.getOutputStream()
                     .write("PUT / HTTP/1.1\r\nHost: lab\r\nContent-Length: 4\r\n\r\nbody"
                             .getBytes(StandardCharsets.US_ASCII));
