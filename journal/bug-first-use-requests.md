@@ -13,3 +13,6 @@
 **Test.** `PointExtractorTest.shouldNotRequireRequestThatEachConnectionSentOnlyOnce`. The tester's case passes.
 
 **Cost.** On an engine that opens a connection for each request, a request with constant bytes that idle hosts never send is optional too.
+
+**Regression.** A tester saw in the code that the `COMMIT` of an engine with one connection for each transaction matched this rule, so its faults became optional. A request that ends a transaction
+in every run is now exempt: `PointExtractorTest.shouldRequireCommitOfAnEngineThatOpensAConnectionForEachTransaction`. No such engine was run.

@@ -35,7 +35,15 @@ final class FirstUseRequests {
                 shapes.remove(request.shape());
             }
         }
+        // Every transaction has its commit, even if each has a connection of its own.
+        shapes.removeIf(shape -> runs.stream().allMatch(run -> endsTransaction(shape, run)));
         return shapes;
+    }
+
+    private static boolean endsTransaction(String shape, List<Observation> run) {
+        return streamRequests(run).collect(Collectors.groupingBy(Message::transactionId)).values().stream()
+                .anyMatch(requests ->
+                        requests.size() > 1 && requests.getLast().shape().equals(shape));
     }
 
     private static Stream<Message> streamRequests(List<Observation> run) {

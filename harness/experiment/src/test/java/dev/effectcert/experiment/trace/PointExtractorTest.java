@@ -209,6 +209,22 @@ class PointExtractorTest {
     }
 
     @Test
+    void shouldRequireCommitOfAnEngineThatOpensAConnectionForEachTransaction() {
+        Run[] runs = {new Run(), new Run(), new Run()};
+        for (int index = 0; index < runs.length; index++) {
+            runs[index].connectionId = index;
+            runs[index]
+                    .addExchange(1, "prepare claim", Outcome.NONE)
+                    .addExchange(1, "execute owner-" + index, Outcome.ROWS)
+                    .addExchange(1, "commit-after-execute", Outcome.NONE);
+        }
+
+        assertThat(extractTrace(BASE, runs).backgroundPoints())
+                .map(Point::shape)
+                .containsExactly("prepare", "prepare");
+    }
+
+    @Test
     void shouldNotRequireRequestThatEachConnectionSentOnlyOnce() {
         Run[] runs = {new Run(), new Run(), new Run()};
         for (int index = 0; index < runs.length; index++) {
