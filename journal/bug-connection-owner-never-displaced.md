@@ -10,7 +10,7 @@
 
 **Options that failed.** The first version also reset the owner at its effect. That does not hold the owner, so it continued instead of a successor, and those three sequences were removed.
 One of them failed `session-lock`, which is labelled correct. It never notices that its session is gone, began step 3 within the remaining lease, and lost that step to a successor.
-Whether that is a defect of the variant or of the judge is not settled.
+The variant was wrong: a displaced owner may start no other step, and the reset had told it so. It now watches its session (`SessionClaimerTest`).
 
 **Test.** `EnumeratorTest.shouldDisplaceOwnerOfAConnectionByAReset`. The tester's case now fails.
 

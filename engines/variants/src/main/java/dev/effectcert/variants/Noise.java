@@ -1,9 +1,7 @@
 package dev.effectcert.variants;
 
-import dev.effectcert.protocol.Workflow;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.host.StepRunner;
-import dev.effectcert.reference.store.Delivery;
 import dev.effectcert.reference.store.Snapshot;
 import dev.effectcert.sdk.EngineHost;
 import dev.effectcert.sdk.Threads;
@@ -39,36 +37,23 @@ final class Noise {
     }
 
     /** Keeps a request to the store unanswered for as long as a step runs, as a poll for its cancellation would. */
-    private static final class LongPoll extends StepRunner {
+    private static final class LongPoll extends ForwardingRunner {
         // The last string encodes a null body, which the store never answers.
         private static final byte[] REQUEST =
                 "*3\r\n$17\r\nAwaitCancellation\r\n$1\r\n0\r\n$1\r\n\377\r\n".getBytes(StandardCharsets.ISO_8859_1);
 
-        private final StepRunner runner;
-
         LongPoll(HostContext context, StepRunner runner) {
-            super(context);
-            this.runner = runner;
-        }
-
-        @Override
-        public String getLogicalId(Workflow workflow, int stepIndex) {
-            return runner.getLogicalId(workflow, stepIndex);
+            super(context, runner);
         }
 
         @Override
         public void runStep(Snapshot snapshot, int stepIndex) {
             try (Socket socket = new Socket()) {
                 startPoll(socket);
-                runner.runStep(snapshot, stepIndex);
+                super.runStep(snapshot, stepIndex);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-        }
-
-        @Override
-        public void recoverStep(Snapshot snapshot, int stepIndex, Delivery delivery) {
-            runner.recoverStep(snapshot, stepIndex, delivery);
         }
 
         private void startPoll(Socket socket) {

@@ -2,21 +2,27 @@ package dev.effectcert.variants;
 
 import dev.effectcert.reference.host.Claimer;
 import dev.effectcert.reference.host.HostContext;
+import dev.effectcert.reference.host.StaleClaimException;
+import dev.effectcert.reference.host.StepRunner;
 import dev.effectcert.reference.store.Claim;
 import dev.effectcert.reference.store.Snapshot;
 import dev.effectcert.reference.store.StoreClient;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Holds each claim by a connection to the {@link SessionService}, and sends no heartbeat. */
 final class SessionClaimer extends Claimer {
     private final Duration maxConnectionAge;
+    private final Set<Claim> lostClaims = ConcurrentHashMap.newKeySet();
 
     private SessionClaimer(HostContext context, Duration maxConnectionAge) {
         super(context);
@@ -61,9 +67,34 @@ final class SessionClaimer extends Claimer {
             output.writeLong(claim.epoch());
             output.flush();
             confirmation.complete(socket.getInputStream().read() == 1);
+            Thread.startVirtualThread(() -> watchSession(claim, socket));
             executor.join(maxConnectionAge);
         } catch (IOException | InterruptedException _) {
             confirmation.complete(false);
         }
+    }
+
+    private void watchSession(Claim claim, Socket socket) {
+        try {
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } catch (IOException _) {
+            // A reset ends the session like a close.
+        }
+        if (!socket.isClosed()) {
+            lostClaims.add(claim);
+        }
+    }
+
+    /** The store accepts the writes of a lost session until another host claims, so they do not stop its executor. */
+    StepRunner guardRunner(StepRunner runner) {
+        return new ForwardingRunner(context, runner) {
+            @Override
+            public void runStep(Snapshot snapshot, int stepIndex) {
+                if (lostClaims.contains(snapshot.claim())) {
+                    throw new StaleClaimException(snapshot.claim());
+                }
+                super.runStep(snapshot, stepIndex);
+            }
+        };
     }
 }

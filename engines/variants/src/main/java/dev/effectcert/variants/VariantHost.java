@@ -112,10 +112,13 @@ public final class VariantHost {
         List<Object> parts = Stream.of(partNames)
                 .map(name -> getFactory(name).apply(context))
                 .toList();
+        Claimer claimer = findPart(parts, Claimer.class).orElse(new Claimer(context));
+        StepRunner runner = findPart(parts, StepRunner.class).orElse(new StepRunner(context));
         ReferenceHost host = new ReferenceHost(
                 context,
-                findPart(parts, Claimer.class).orElse(new Claimer(context)),
-                Noise.addLongPoll(context, findPart(parts, StepRunner.class).orElse(new StepRunner(context))),
+                claimer,
+                Noise.addLongPoll(
+                        context, claimer instanceof SessionClaimer sessions ? sessions.guardRunner(runner) : runner),
                 findPart(parts, TickScheduler.class).orElse(new TickScheduler()));
         Runtime.getRuntime().addShutdownHook(new Thread(host::close));
         EngineHost extended = findPart(parts, HostExtension.class)

@@ -4,7 +4,7 @@ import dev.effectcert.reference.store.Claim;
 
 /** Another executor has taken over, so this one must send nothing new. */
 public final class StaleClaimException extends RuntimeException {
-    StaleClaimException(Claim claim) {
+    public StaleClaimException(Claim claim) {
         super("epoch " + claim.epoch() + " is stale");
     }
 }
