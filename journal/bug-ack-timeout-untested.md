@@ -7,7 +7,10 @@
 **Fix.** A completion ends the hold only after a retry. If the sender has neither closed, retried nor continued when the hold times out, later than `ackTimeout` and `redeliveryHorizon`, the run is `blocked` as
 `ack-timeout-not-observed`. The same build now gets that. At first the hold could end before that time, as a second reader showed, so it now lasts at least that long.
 
-**Open.** An `executionId` that is derived from the step hides the repeats of ungated steps, unless a gated step runs twice. A correct engine's first run may be named by the step and a run number, and looks the same. A `takeoverTimeout`
+**Derived ids.** Cells reuse workflow ids, so they run equal steps independently. If every logical id has one pair of ids in all cells and on different hosts, the run is `blocked` as `execution-id-reused`
+(`ExecutionIdTest.shouldBlockIdsThatAreEqualInEveryCell`). That also blocks an id with a run number that never advances in the run; the contract asks for a random one.
+
+**Open.** Step tokens differ between cells, so ids derived from the token still hide the repeats of ungated steps, unless a gated step runs twice. A `takeoverTimeout`
 that is declared too low lets shorter faults explain a repeat, but an engine that repeats then behaves exactly like one with that lease.
 
 **Tests.** `WithholdAckTest`, `ManifestContradictionTest`, with `knownIssueExecutionIdDerivedFromTheStepHidesAnUngatedRepeat`.

@@ -9,6 +9,7 @@ import static dev.effectcert.verdict.Reason.EXECUTION_ID_REUSED;
 import static dev.effectcert.verdict.Requirement.STABLE_IDENTITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExecutionIdTest {
     private final StepScript script = MistakeScripts.scriptLoadStep();
@@ -100,5 +103,21 @@ class ExecutionIdTest {
                                         attempt.payload())
                                 : attempt)
                 .judgeReasons();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"derived, true", "fresh, false"})
+    void shouldBlockIdsThatAreEqualInEveryCell(String thirdId, boolean isBlocked) {
+        History history = History.create();
+        PassingRun run = new PassingRun(history);
+        history.addEvents(
+                0,
+                0,
+                new InCell(0, run.createAttempt(0, History.A, "derived")),
+                new InCell(1, run.createAttempt(0, History.B, "derived")),
+                new InCell(2, run.createAttempt(0, History.B, thirdId)));
+
+        assertThat(history.judgeReasons().containsValue(Reason.EXECUTION_ID_REUSED))
+                .isEqualTo(isBlocked);
     }
 }
