@@ -10,9 +10,34 @@
 **What failed.** The first fix counted every close after an unrequested message. A second reader showed an engine whose unrelated stream ended each second, and so excused every repeat. Such a close is now marked
 `afterMessage`, and counts only during a long pause or partition. The record of a host's own close also restarted the quiet window at first.
 
-**Open.** The silent close of an idle connection still counts although the connection may own nothing, as in 0.3.0: `knownIssueSilentCloseOfAnUnrelatedConnectionExcusesARepeat`. Taking closes that recur under no fault for noise
-is the fix left to try.
-
 **Rejected.** Counting every close would excuse any repeat of an engine that opens a connection for each request.
 
 **Tests.** `LinkMonitorTest`, and `ExperimentLossesTest` with a host that closes its connection undisturbed, which still fails. **Cost:** one record for each long-lived connection that a host closes.
+
+## Which connection owned the step
+
+**Found by** an independent tester, and reconstructed on Python engines. The judge knew only that some connection had closed, so each rule was wrong for one kind of engine.
+
+**Fix.** `ConnectionClosed` now describes the connection's traffic, and `ClosureClassifier` needs a link between it and the step for a proof. Without one the close leaves doubt. An orderly end is recorded
+under connection ownership, also if the host obeys the announcement and closes first. A close excuses a takeover from a paused owner only if it is proven and precedes the takeover.
+
+| Engine, `quick`, seed 1 (model-labelled) | Before | After |
+|---|---|---|
+| Correct; the store ends a lock's session with `Connection: close` | `fail` | `pass` |
+| Correct; with an error line, pushed or as a reply | | `pass`, `pass` |
+| A lease declared as a connection, beside a stream that ends each second | `pass` | `blocked`, `ownership-is-lease` |
+| The same, with a stream for each workflow | | `blocked` |
+| The store frees a live session's lock, beside silent idle closes | `pass` | `blocked` |
+| No heartbeats under a lease, beside a long poll that the store ends by closing | `pass` | `blocked` |
+
+The last two do not fail: a correct engine whose host-wide session ended, or that drops its jobs on a failed poll, leaves their records.
+
+**What failed.** Attribution by the workflow's id alone blocked all three correct engines, because their pooled connections name the workflow too. The claim links show which requests are claims, and that tells the two apart.
+
+**Tests.** `ExperimentLossesTest`, `OwnershipKindTest`, `LinkMonitorTest` and `InterceptionTest`.
+**Cost.** Under connection ownership, a shape is computed for each exchange that names a workflow. A correct engine is blocked if its store ends sessions under no fault and its claims do not show the workflow's id.
+
+## A driver's short timeout
+
+**Found by** an independent tester: node-postgres with a `query_timeout` of 2 s and an `ackTimeout` of 5 s was `blocked`. A host's close counted only from half of the longest declared timeout into the hold.
+`ConnectionClosedByHost` now has the age of its latest request, and counts if that request and the close are both in the hold. The wait of an unanswered request did not work: the proxy reads a reply that a partition then holds. Test: `shouldExplainARepeatByADriversShortTimeoutOfAHeldRequest`.

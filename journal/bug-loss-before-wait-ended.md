@@ -8,14 +8,19 @@
 wait itself counted. The simulator had no waits.
 
 **Fix.** For a proof, `StepWait` bounds the claim by the first signal, the dependency plus the timer, or the tick's due time. Cells record the last two as `TimerDeclared` and `ScheduleDeclared`.
-The same bound applies to an abandonment. An engine that ran the step before that time is not bound by it. Three related rules changed:
+The same bound applies to an abandonment. An engine that ran the step before that time is not bound by it. Two related rules changed:
 
 - Completing a step claims no step that is not yet due. A host that was cut off in the wait gets the step only when the fault ends.
 - A retry follows the gate entry of the execution that failed, unless its own host was delayed then.
-- A finished branch that waits for its sibling settles like a step before a timer. An engine that records branches only at the join now fails, as one that checkpoints every few steps does.
 
 **Withdrawn.** At first the bound also made such a repeat fail. A second reading showed a correct engine that claims its timer step ahead, as a look-ahead scheduler does, and it failed. Its records are those of the
 displaced owner above, so a loss in the wait now leaves doubt. That engine is blocked, although 0.3.0 passed it.
+
+A finished branch at first settled while it waited for its sibling. That failed an engine that records branches only at their join, which the contract permits: a step settles once a dependent step has begun.
+The rule was removed. An engine that forgets a finished branch in a crash behaves exactly like that one.
+
+**Still blocked.** Workflow ids in the traffic do not separate the engines. The second waiter's host named the workflow throughout the wait, and ran the step again 180 ms after the first effect. So does an owner that
+claimed ahead and learns of the reset at its completion write. All ticks of a schedule share one id. Holding the gate would not help either, since the two executions do not overlap.
 
 **Rejected.** Putting failed bodies into the order of executions: an engine that hedges bodies and sends one effect would fail.
 

@@ -7,6 +7,7 @@
 **Fix.** It is proven only if a connection of the owner was refused or closed while the peer was down. Otherwise it leaves doubt, since the owner's lease may be on a third host that needed the peer. That engine
 is therefore blocked, and does not fail.
 
-**Not fixed.** If hosts poll every peer, the refused poll is a loss under the documented table. A correct engine whose lease was on that peer leaves the same records.
+**Polls.** Hosts that poll every peer still got that proof. The record of a refusal now lists the workflows that the host had exchanged with that peer, and proves a loss only for those
+(`shouldProveALossByARefusalOnlyIfThePeerKnewTheWorkflow`). Polls that name the workflow still count: a correct engine whose lease was on that peer leaves the same records.
 
 **Test.** `StoreLinkRulesTest.shouldProveALossByAPeersExitOnlyIfTheOwnerUsedThatPeer`. **Cost:** a correct engine that loses a step through a peer that its owner never contacts is blocked.

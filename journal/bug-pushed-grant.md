@@ -12,3 +12,8 @@ without such a message, and a peer's pause or partition that ends as the executi
 **Tests.** `PeerMessageHoldTest`; `ClaimBoundTest.shouldLetAPausedHostLoseAGrantThatWasPushedToIt` and `shouldNotFailAHostWhoseGrantAPausedPeerCanHaveKeptBack`, each with cases that still fail.
 
 **Cost.** A held peer message is a loss of either host.
+
+## A held reply to a probe
+
+An independent tester showed that leaving out the other replies failed a correct engine whose peers probe a workflow's owner. Such a hold is now recorded as `ownReply`. It is a fact if the execution was already under way,
+since the reply then acknowledges no grant, and otherwise leaves doubt. So the coordinator above is blocked and no longer fails. Test: `ExperimentLossesTest.shouldExplainATakeoverByTheHoldOfARunningOwnersReply`.

@@ -28,4 +28,13 @@ must still land and their workflows complete. `takeoverTimeout` defaults to `ack
 | `reference:session-lock`, under noise | `connection` | `pass`, 9 of 9 | 18, against 14 with a lease |
 | `reference:session-lock-idle-timeout`, under noise | `connection` | `fail`, 9 of 9 | 18 |
 
-No engine on PostgreSQL's own advisory locks or on a real broker was run for this page.
+A node-postgres engine on PostgreSQL's session advisory locks, one `quick` run each:
+
+| Behavior | Outcome |
+|---|---|
+| Correct | `pass` |
+| Correct; `pg_terminate_backend` ends a slow step's session | `pass` |
+| Unlocks during a slow step | `fail` |
+| The same, with `idle_session_timeout` on its other connections | `fail` |
+
+No engine on a real broker was run.

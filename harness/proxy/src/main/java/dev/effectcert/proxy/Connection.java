@@ -3,6 +3,7 @@ package dev.effectcert.proxy;
 import dev.effectcert.proxy.ConnectionObserver.CloseCause;
 import dev.effectcert.proxy.framing.Framer;
 import dev.effectcert.proxy.framing.MessageSplitter;
+import dev.effectcert.proxy.message.Message;
 import io.netty.buffer.ByteBuf;
 
 /** A client's socket joined to a server's. One event loop owns it, with both of its sockets and its policy. */
@@ -33,6 +34,8 @@ final class Connection {
     private final Pipe replies = new Pipe(new Direction(/* fromClient= */ false));
     private int openPipeCount = 2;
     private boolean isOpen = true;
+    /** Whether nothing but the server's end of file, without an error, has begun to close the connection. */
+    private boolean isOnlyServerFinished;
 
     Connection(Policy policy, Framer framer, ConnectionObserver observer) {
         this.observer = observer;
@@ -79,6 +82,11 @@ final class Connection {
         return isOpen;
     }
 
+    /** Returns whether a held message can still be received as usual. The server's end of file waits behind its data. */
+    boolean isUsable(Message.Kind kind) {
+        return isOpen || (isOnlyServerFinished && kind != Message.Kind.REQUEST);
+    }
+
     /** Keeps the closing of the proxy from being reported as that of the client or the server. */
     void suppressCloseReport() {
         isOpen = false;
@@ -98,6 +106,7 @@ final class Connection {
     }
 
     private void reportClose(CloseCause cause) {
+        isOnlyServerFinished = false;
         if (isOpen) {
             isOpen = false;
             observer.onClosed(cause);
@@ -140,12 +149,25 @@ final class Connection {
 
         @Override
         public void onInputEnded(boolean isClosed) {
-            CloseCause serverCause = framer.isCloseAnnounced() ? CloseCause.ANNOUNCED : CloseCause.SERVER;
-            reportClose(fromClient ? CloseCause.CLIENT : serverCause);
+            CloseCause cause = findCloseCause();
+            boolean isError = isClosed || (cause == CloseCause.SERVER && framer.isCloseRequestedByServer());
+            boolean isFirstEnd = isOpen;
+            reportClose(cause);
+            isOnlyServerFinished = isFirstEnd && !fromClient && !isError;
             // A client that has only shut down its output may still wait for a reply.
             if (isClosed || !fromClient) {
                 framer.endRequests();
             }
+        }
+
+        private CloseCause findCloseCause() {
+            if (!fromClient && !framer.isCloseAnnounced()) {
+                return CloseCause.SERVER;
+            }
+            if (framer.isCloseRequestedByServer()) {
+                return CloseCause.REQUESTED_BY_SERVER;
+            }
+            return fromClient ? CloseCause.CLIENT : CloseCause.ANNOUNCED;
         }
 
         @Override

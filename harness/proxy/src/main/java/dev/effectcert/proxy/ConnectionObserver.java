@@ -19,6 +19,8 @@ public interface ConnectionObserver extends RequestListener {
         SERVER,
         /** The server closed an idle connection as its protocol had announced, for example after {@code QUIT}. */
         ANNOUNCED,
+        /** Either side closed the connection as the server had requested, for example by {@code GOAWAY}. */
+        REQUESTED_BY_SERVER,
         /** The server could not be reached. */
         REFUSED,
         /** The proxy reset the connection to apply a fault. */

@@ -103,7 +103,8 @@ final class MessageQueue {
     }
 
     private ReleasedMessage releaseEntry(Entry entry, Message message) {
-        ReleasedMessage released = new ReleasedMessage(message, entry.blockedMessageCount, connection.isOpen());
+        ReleasedMessage released =
+                new ReleasedMessage(message, entry.blockedMessageCount, connection.isUsable(message.kind()));
         heldEntries.remove(entry);
         List<Entry> entries = List.copyOf(waitingEntries);
         clearWaitingEntries();

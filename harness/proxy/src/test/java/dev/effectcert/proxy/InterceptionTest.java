@@ -94,6 +94,21 @@ class InterceptionTest {
     }
 
     @Test
+    void shouldNotTakeTheEndBehindAHeldReplyForABrokenConnection() throws Exception {
+        String request = "GET /claim HTTP/1.1\r\nConnection: close\r\n\r\n";
+        String response = "HTTP/1.1 204 No Content\r\n\r\n";
+        applyDecision(Decision.HOLD, message -> message.kind() == Kind.REPLY);
+        writeText(client, request);
+        expectText(server, request);
+        writeText(server, response);
+        server.close();
+        assertThat(closeCauses.take()).isEqualTo(ConnectionObserver.CloseCause.ANNOUNCED);
+
+        assertThat(interception.releaseAllMessages().join()).singleElement().matches(ReleasedMessage::isConnectionOpen);
+        expectText(client, response);
+    }
+
+    @Test
     void shouldKeepTheOrderOfRepliesThatAreReleasedInReverse() throws Exception {
         applyDecision(Decision.HOLD, message -> message.kind() == Kind.REPLY);
         writeText(client, CLAIM + RENEW);
@@ -166,6 +181,21 @@ class InterceptionTest {
         expectText(server, request);
         writeText(server, "+OK\r\n");
         server.close();
+
+        assertThat(closeCauses.take()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keep-alive, close, REQUESTED_BY_SERVER", "close, close, CLIENT", "keep-alive, keep-alive, CLIENT"})
+    void shouldReportWhetherTheServerToldTheClientToClose(
+            String requestOption, String responseOption, ConnectionObserver.CloseCause expected) throws Exception {
+        String request = "GET /ping HTTP/1.1\r\nConnection: " + requestOption + "\r\n\r\n";
+        String response = "HTTP/1.1 204 No Content\r\nConnection: " + responseOption + "\r\n\r\n";
+        writeText(client, request);
+        expectText(server, request);
+        writeText(server, response);
+        expectText(client, response);
+        client.close();
 
         assertThat(closeCauses.take()).isEqualTo(expected);
     }

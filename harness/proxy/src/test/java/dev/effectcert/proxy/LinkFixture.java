@@ -108,8 +108,8 @@ public final class LinkFixture implements Recorder, AutoCloseable {
     }
 
     LinkMonitor monitorLinks(HostLinks links, Sender sender) {
-        LinkMonitor monitor =
-                new LinkMonitor(sender, this, plan.getServiceDelayThreshold(), plan.getStallThreshold(), () -> {});
+        LinkMonitor monitor = new LinkMonitor(
+                sender, this, plan.getServiceDelayThreshold(), plan.getStallThreshold(), null, () -> {});
         links.setObserver(monitor);
         return monitor;
     }

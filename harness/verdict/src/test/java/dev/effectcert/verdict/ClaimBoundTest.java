@@ -12,9 +12,12 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -215,5 +218,22 @@ class ClaimBoundTest {
                 .sendEffect(B, "second", successorMs)
                 .sendEffect(A, "first", ownerMs)
                 .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, EXPLAINED_REPEAT", "false, UNDETERMINED_REPEAT"})
+    void shouldCreditADeliveryOnlyToACrashedProcessThatKnewTheWorkflow(boolean isNamed, Reason expected) {
+        StepScript script = showIdsInControls(RepeatScripts.scriptStep())
+                .showOutbox()
+                .injectFault(Fault.Kind.CRASH, A, 20, 3000)
+                .addEvent(25, new HostExited(A, 137, true))
+                .addEvent(2800, new HostStarting(History.RESTARTED_A))
+                .sendEffect(B, "second", 2100)
+                .sendEffect(History.RESTARTED_A, "first", 3010);
+        if (isNamed) {
+            nameWorkflow(script, A, 5, 0);
+        }
+
+        script.assertRepeat(expected);
     }
 }

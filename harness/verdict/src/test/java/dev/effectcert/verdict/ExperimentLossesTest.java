@@ -13,7 +13,6 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.Requirement.NO_LOST_EFFECT;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -26,6 +25,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Partition;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -305,25 +305,46 @@ class ExperimentLossesTest {
     }
 
     @Test
-    void shouldCountACloseAfterAnUnrequestedMessageOnlyDuringALongHold() {
-        var script = scriptConnectionOwnership().addEvent(1000, new ConnectionClosed(A, false, false, true));
-        script.assertRepeat(Reason.UNJUSTIFIED_REPEAT);
-        script.injectFault(Fault.Kind.PAUSE, A, 20, 3000).assertRepeat(Reason.EXPLAINED_REPEAT);
+    void shouldExplainARepeatByTheAnnouncedEndOfTheConnectionThatOwnedIt() {
+        scriptConnectionOwnership().closeSession(A, "lock", 0, 1000, true).assertRepeat(EXPLAINED_REPEAT);
+        scriptRepeat(2100).closeSession(A, "lock", 0, 1000, true).assertRepeat(UNJUSTIFIED_REPEAT);
     }
 
-    /** No record tells the connection that owns a step from an idle pooled one. */
-    @Test
-    void knownIssueSilentCloseOfAnUnrelatedConnectionExcusesARepeat() {
-        var script = scriptConnectionOwnership();
-        for (long timeMs = -5000; timeMs <= 5000; timeMs += 1000) {
-            script.addEvent(timeMs, new ConnectionClosed(A, false, false));
-        }
+    @ParameterizedTest
+    @CsvSource({"0, UNDETERMINED_REPEAT", "500, UNJUSTIFIED_REPEAT"})
+    void shouldNotExplainARepeatByTheCloseOfAnUnrelatedConnection(long openedMs, Reason expected) {
+        scriptConnectionOwnership()
+                .closeSession(A, "watch", openedMs, 1000, false)
+                .assertRepeat(expected);
+    }
 
-        assertThatThrownBy(() -> assertThat(script.getRepeat().reason().isPermittedRepeat())
-                        .as("a repeat beside routine closes")
-                        .isFalse())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("a repeat beside routine closes");
+    @Test
+    void shouldExplainARepeatByACloseInALongHoldUnlessItIsRoutine() {
+        var script = scriptConnectionOwnership()
+                .closeSession(A, "ping", 0, 1000, false)
+                .injectFault(PAUSE, A, 20, 3000);
+
+        script.closeSession(B, "watch", -2000, -1000, false).assertRepeat(EXPLAINED_REPEAT);
+        script.closeSession(B, "ping", -2000, -1000, false).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldNotExplainARepeatByAStreamAboutItsWorkflowThatTheOwnerReopens() {
+        scriptConnectionOwnership()
+                .closeSession(A, "watch", 0, 1000, true)
+                .closeSession(A, "watch", 1010, 2000, true)
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"poll, 1000, UNDETERMINED_REPEAT", "poll, 5, AVOIDABLE_REPEAT", "commit, 1000, AVOIDABLE_REPEAT"})
+    void shouldNotExplainARepeatByALongPollThatTheServiceEndsByClosing(String shape, long waitMs, Reason expected) {
+        var traffic = new ConnectionClosed.Traffic(shape, waitMs * 1_000_000, 1_000_000_000, false, List.of());
+
+        scriptRepeat(2100)
+                .profileRequests(List.of("commit"), List.of())
+                .addEvent(1000, new ConnectionClosed(A, true, false, false, traffic))
+                .assertRepeat(expected);
     }
 
     @Test
@@ -357,5 +378,28 @@ class ExperimentLossesTest {
         refusedStep.get().sendEffect(B, "second", 20).assertReasons(SINGLE_EFFECT);
         refusedStep.get().abandonStep(100).assertReasons(NO_LOST_EFFECT);
         refusedStep.get().assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, EXPLAINED_REPEAT", "5000, UNDETERMINED_REPEAT"})
+    void shouldExplainARepeatByADriversShortTimeoutOfAHeldRequest(long requestAgeMs, Reason expected) {
+        scriptStepOfConnection()
+                .holdAtGate(A, "first", 5, 3500)
+                .partitionHost(A, Partition.Target.SERVICES, 20, 3000)
+                .addEvent(400, new ConnectionClosedByHost(A, 9_000_000_000L, requestAgeMs * 1_000_000))
+                .sendEffect(B, "second", 2100)
+                .sendEffect(A, "first", 3600)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 2600, EXPLAINED_REPEAT", "4, 2600, UNDETERMINED_REPEAT", "300, 600, UNJUSTIFIED_REPEAT"})
+    void shouldExplainATakeoverByTheHoldOfARunningOwnersReply(long holdStartMs, long successorMs, Reason expected) {
+        scriptStep()
+                .holdAtGate(A, "first", 5, 3500)
+                .addEvent(3000, new MessageHeld(A, "probe", true, false, 0, true, (3000 - holdStartMs) * 1_000_000, 0L))
+                .sendEffect(B, "second", successorMs)
+                .sendEffect(A, "first", 3600)
+                .assertRepeat(expected);
     }
 }

@@ -40,6 +40,24 @@ class OwnershipKindTest {
     }
 
     @Test
+    void shouldNameALeaseBesideARoutineCloseAndACloseAfterTheTakeover() {
+        History history = createConnectionHistory();
+        StepScript pause = history.scriptScenario(StagedWorkflows.Role.PAUSE);
+        pause.holdAtGate(History.A, "first", 10, 30)
+                .injectFault(
+                        fault -> fault.kind() == Fault.Kind.PAUSE && fault.step() == pause.step,
+                        List.of(History.A),
+                        20,
+                        6000)
+                .closeSession(History.A, "watch", -1500, -500, false)
+                .closeSession(History.A, "watch", -490, 500, false)
+                .closeSession(History.A, "read", 0, 5000, false);
+        MistakeScripts.runBody(pause, History.B, "second", 2100);
+
+        assertThat(history.judgeReasons()).containsEntry(PAUSE_RECOVERY, Reason.OWNERSHIP_IS_LEASE);
+    }
+
+    @Test
     void shouldNameALeaseIfAStepWasAbandonedBeforeItsPausedOwnerResumed() {
         History history = createConnectionHistory(Guarantee.AT_MOST_ONCE);
         StepScript pause = history.scriptScenario(StagedWorkflows.Role.PAUSE);

@@ -18,6 +18,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
@@ -105,6 +106,17 @@ final class StepScript {
         return addEvent(startMs, new Dispatched(step, dispatch, sender.host(), -1))
                 .addEvent(startMs, new ClaimEntered(step, dispatch, sender, "step" + step))
                 .addEvent(endMs, new ClaimReported(step, dispatch, sender, won, false));
+    }
+
+    /** The service ends an idle connection. With {@code isSoleOwner}, no other one can have owned the workflow. */
+    StepScript closeSession(Sender sender, String request, long openedMs, long closedMs, boolean isSoleOwner) {
+        var traffic = new ConnectionClosed.Traffic(
+                request,
+                0,
+                TimeUnit.MILLISECONDS.toNanos(closedMs - openedMs),
+                false,
+                isSoleOwner ? List.of(workflow.index()) : List.of());
+        return addEvent(closedMs, new ConnectionClosed(sender, false, false, isSoleOwner, traffic));
     }
 
     StepScript stallHost(Sender sender, long startMs, long endMs) {

@@ -201,8 +201,8 @@ class StepTriggerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, EXPLAINED_REPEAT", "3000, UNJUSTIFIED_REPEAT"})
-    void shouldSettleABranchThatWaitsForItsSibling(long crashMs, Reason expected) {
+    @CsvSource({"1000, 5200, EXPLAINED_REPEAT", "3000, 5200, EXPLAINED_REPEAT", "3000, 500, UNJUSTIFIED_REPEAT"})
+    void shouldSettleABranchOnlyOnceItsJoinHasBegun(long crashMs, long joinMs, Reason expected) {
         History history = History.create(Guarantee.EFFECTIVELY_ONCE);
         PlannedWorkflow diamond = history.plan.getWorkflows().stream()
                 .filter(workflow -> workflow.branched() && workflow.group() == 0)
@@ -213,7 +213,7 @@ class StepTriggerTest {
                 .sendEffect(A, "first", 10)
                 .injectFault(Fault.Kind.CRASH, A, crashMs, 9000)
                 .sendEffect(B, "second", 5100)
-                .sendNeighbor(2, B, 5200)
+                .sendNeighbor(2, B, joinMs)
                 .assertRepeat(expected);
     }
 

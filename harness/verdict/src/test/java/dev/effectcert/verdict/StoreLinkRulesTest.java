@@ -16,8 +16,6 @@ import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.RepeatScripts.scriptWithoutTakeover;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
@@ -33,6 +31,7 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,14 +134,15 @@ class StoreLinkRulesTest {
         scriptPeerExit(isRefused).assertRepeat(expected);
     }
 
-    /** The refused request may be a poll of a peer that holds nothing of the step. No record names the peer that does. */
-    @Test
-    void knownIssueARefusedPollOfAnyStoppedPeerExcusesARepeat() {
-        Reason reason = scriptPeerExit(true).getRepeat().reason();
+    @ParameterizedTest
+    @CsvSource({"0, AVOIDABLE_REPEAT", "1, UNDETERMINED_REPEAT"})
+    void shouldProveALossByARefusalOnlyIfThePeerKnewTheWorkflow(int workflowOffset, Reason expected) {
+        StepScript script = scriptPeerExit(false);
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index() + workflowOffset;
+        var traffic = new ConnectionClosed.Traffic("", 0, 0, true, List.of(workflow));
 
-        assertThatThrownBy(() -> assertThat(reason).isIn(UNDETERMINED_REPEAT, Reason.UNJUSTIFIED_REPEAT))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("AVOIDABLE_REPEAT");
+        script.addEvent(100, new ConnectionClosed(A, true, false, false, traffic))
+                .assertRepeat(expected);
     }
 
     private static StepScript scriptPeerExit(boolean isRefused) {

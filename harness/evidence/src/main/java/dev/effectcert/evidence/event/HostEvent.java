@@ -70,26 +70,50 @@ public sealed interface HostEvent extends Event {
             implements HostEvent {}
 
     /**
-     * A service or a peer closed, reset or refused a connection of the host. Recorded before the host can see that. An
-     * orderly end straight after a reply is not recorded.
+     * A service or a peer closed, reset or refused a connection of the host, or told the host to close it. An orderly
+     * end is recorded only under connection ownership, and not if it directly follows the connection's only reply.
      *
      * @param requestPending whether the connection was refused, or a framed request on it was unanswered
      * @param dataUnanswered whether no reply had followed the host's last data in an unframed protocol
-     * @param afterMessage whether it directly followed an unrequested message in an unframed protocol, which may have ended
-     *     a stream in order. Null before version 0.4.0, which did not record such an end
+     * @param afterMessage whether the end was orderly: announced, or directly after a message that can have announced it.
+     *     Null before version 0.4.0, which did not record such an end
+     * @param traffic null before version 0.4.0
      */
     record ConnectionClosed(
             Sender sender,
             boolean requestPending,
             boolean dataUnanswered,
-            @Nullable Boolean afterMessage) implements HostEvent {
+            @Nullable Boolean afterMessage,
+            @Nullable Traffic traffic)
+            implements HostEvent {
         public ConnectionClosed(Sender sender, boolean requestPending, boolean dataUnanswered) {
-            this(sender, requestPending, dataUnanswered, false);
+            this(sender, requestPending, dataUnanswered, null, null);
         }
+
+        /**
+         * What the connection had carried.
+         *
+         * @param request the shape of its latest unanswered request, or else of its latest one; empty if it had none
+         * @param waitNs for how long that request had been unanswered, or 0
+         * @param ageNs for how long the connection had been open
+         * @param workflows at most 256, the most recently named. For a peer's connection with a request pending, those that
+         *     the host had exchanged with that peer. Otherwise, under connection ownership, those that the connection
+         *     had named and that no other open connection of the host can own
+         */
+        public record Traffic(String request, long waitNs, long ageNs, boolean toPeer, List<Integer> workflows) {}
     }
 
-    /** The host itself closed a connection to a service or a peer that had been open for {@code ageNs}, and not briefly. */
-    record ConnectionClosedByHost(Sender sender, long ageNs) implements HostEvent {}
+    /**
+     * The host itself closed a connection to a service or a peer that had been open for {@code ageNs}, and not briefly.
+     *
+     * @param requestAgeNs the time since the start of its latest request; null if it had none
+     */
+    record ConnectionClosedByHost(
+            Sender sender, long ageNs, @Nullable Long requestAgeNs) implements HostEvent {
+        public ConnectionClosedByHost(Sender sender, long ageNs) {
+            this(sender, ageNs, null);
+        }
+    }
 
     /**
      * An experiment reset {@code connectionCount} connections of the host to services or peers, within the {@code
@@ -105,7 +129,10 @@ public sealed interface HostEvent extends Event {
      * @param fromHost whether the host sent the message
      * @param idleTraffic whether an idle host sends this shape too, so that it may renew a lease on the whole host
      * @param blockedMessageCount how many later messages waited behind it
-     * @param connectionClosed whether either side closed the connection during the hold
+     * @param connectionClosed whether either side closed the connection during the hold, other than by the server's end
+     *     of file behind its held message
+     * @param replyDelayNs if it was the host's reply to a peer, and neither idle traffic nor ahead of another message,
+     *     the time from the request to that reply; otherwise null
      */
     record MessageHeld(
             Sender sender,
@@ -114,8 +141,20 @@ public sealed interface HostEvent extends Event {
             boolean idleTraffic,
             int blockedMessageCount,
             boolean connectionClosed,
-            long durationNs)
-            implements HostEvent {}
+            long durationNs,
+            @Nullable Long replyDelayNs)
+            implements HostEvent {
+        public MessageHeld(
+                Sender sender,
+                String shape,
+                boolean fromHost,
+                boolean idleTraffic,
+                int blockedMessageCount,
+                boolean connectionClosed,
+                long durationNs) {
+            this(sender, shape, fromHost, idleTraffic, blockedMessageCount, connectionClosed, durationNs, null);
+        }
+    }
 
     /**
      * Each process has read a wall clock that is {@code offsetNs} ahead of the machine's. This is neither a loss nor noise.

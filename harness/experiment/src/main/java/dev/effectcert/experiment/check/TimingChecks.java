@@ -16,9 +16,11 @@ import dev.effectcert.supervisor.engine.Incarnation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the engine's timings under one fault each, for a {@link TimingReview}. The checking thread owns it. */
@@ -180,7 +182,7 @@ final class TimingChecks {
 
     private Optional<Recovery> awaitRecovery(HeldStep step, Duration timeout) {
         Stopwatch sinceFault = startStopwatch();
-        long earlierClosureCount = countClosures(step.owner());
+        long earlierClosureCount = log.streamEvents(ConnectionClosed.class).count();
         int otherHost = (step.owner().host() + 1) % CheckDeployment.HOSTS.size();
         // Any other engine's status may depend on the owner, which cannot answer.
         boolean mayAbandon = manifest.guarantee() == Guarantee.AT_MOST_ONCE;
@@ -193,14 +195,24 @@ final class TimingChecks {
                 ? Optional.of(new Recovery(
                         step.sinceSubmission().getElapsedTime(),
                         sinceFault.getElapsedTime(),
-                        countClosures(step.owner()) > earlierClosureCount))
+                        hasLostConnection(step.owner(), earlierClosureCount)))
                 : Optional.empty();
     }
 
-    private long countClosures(Sender sender) {
+    /** A close that the other hosts get too, after the same request, is the routine end of a stream. */
+    private boolean hasLostConnection(Sender owner, long earlierClosureCount) {
+        Set<String> routineShapes = log.streamEvents(ConnectionClosed.class)
+                .filter(closure -> !closure.sender().equals(owner))
+                .map(TimingChecks::getRequestShape)
+                .collect(Collectors.toSet());
         return log.streamEvents(ConnectionClosed.class)
-                .filter(closure -> closure.sender().equals(sender))
-                .count();
+                .skip(earlierClosureCount)
+                .anyMatch(
+                        closure -> closure.sender().equals(owner) && !routineShapes.contains(getRequestShape(closure)));
+    }
+
+    private static String getRequestShape(ConnectionClosed closure) {
+        return closure.traffic() == null ? "" : closure.traffic().request();
     }
 
     private Duration getRecoveryTimeout(boolean isExpected) {

@@ -148,6 +148,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         if (!hasStarted || hasEnded) {
             return Decision.PASS;
         }
+        holds.noteMessage(message);
         Trigger trigger = new Trigger(cell.getSender(message.host()), message, null);
         boolean isPeriodic =
                 workflow instanceof TestedSchedule || !workflow.listHeldGates().isEmpty();

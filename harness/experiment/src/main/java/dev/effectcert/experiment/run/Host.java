@@ -45,7 +45,13 @@ public final class Host extends Supervisor {
         recorder = gateway.getRecorder();
         client = new HostClient(context.vertx(), getPort(), context.requestTimeout());
         monitor = new HostMonitor(
-                links, client, context.tasks(), recorder, context.stallThreshold(), context.serviceDelayThreshold());
+                links,
+                client,
+                context.tasks(),
+                recorder,
+                context.stallThreshold(),
+                context.serviceDelayThreshold(),
+                context.claimShapes());
     }
 
     public int getIndex() {

@@ -9,6 +9,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.LinkSettings;
+import dev.effectcert.proxy.monitor.ClaimShapes;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Sandbox;
@@ -18,9 +19,26 @@ import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What every part of an agent's run needs. */
-public record RunContext(RunShare share, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx) {
+public record RunContext(
+        RunShare share,
+        Plan plan,
+        Gateway gateway,
+        TaskScope tasks,
+        Vertx vertx,
+        @Nullable ClaimShapes claimShapes) {
+    public RunContext(RunShare share, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx) {
+        this(
+                share,
+                plan,
+                gateway,
+                tasks,
+                vertx,
+                plan.getManifest().hasConnectionOwnership() ? new ClaimShapes() : null);
+    }
+
     public void recordEvent(Event event) {
         gateway.getRecorder().recordEvent(event);
     }
@@ -57,7 +75,8 @@ public record RunContext(RunShare share, Plan plan, Gateway gateway, TaskScope t
                 plan.getServiceDelayThreshold(),
                 deploymentGateway,
                 deploymentTasks,
-                vertx);
+                vertx,
+                claimShapes);
     }
 
     public List<Integer> listOwnHosts() {

@@ -3,6 +3,7 @@ package dev.effectcert.experiment.interpreter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.Protocol;
@@ -14,11 +15,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PeerMessageHoldTest {
     @ParameterizedTest
     @CsvSource({"REQUEST, grant, true", "REPLY, grant, false", "REPLY, poll, true"})
-    void shouldRecordAHoldForTheAcceptingPeerOnlyIfItDependsOnTheMessage(
-            Message.Kind kind, String shape, boolean holdsPeer) {
+    void shouldRecordAHoldForBothPeersAndMarkAnOwnReply(Message.Kind kind, String shape, boolean holdsPeer) {
         FakeCell cell = new FakeCell();
         MessageHolds holds = new MessageHolds(cell, cell.idleTraffic);
-        Message message = new Message(
+        Message message = createMessage(kind, shape, 3);
+
+        holds.noteMessage(createMessage(Message.Kind.REQUEST, shape, 1));
+        var _ = holds.holdMessage(message);
+        cell.recorder.timeNs = 10;
+        holds.releaseMessages(List.of(message)).join();
+
+        boolean isRequest = kind == Message.Kind.REQUEST;
+        boolean isIdleTraffic = shape.equals("poll");
+        assertThat(cell.recorder.events)
+                .endsWith(
+                        new MessageHeld(new Sender(2, 1), shape, isRequest, isIdleTraffic, 0, false, 7),
+                        new MessageHeld(
+                                new Sender(0, 1),
+                                shape,
+                                !isRequest,
+                                isIdleTraffic,
+                                0,
+                                false,
+                                7,
+                                holdsPeer ? null : 2L));
+    }
+
+    private static Message createMessage(Message.Kind kind, String shape, long arrivalTimeNs) {
+        return new Message(
                 1,
                 2,
                 Message.PEER_TARGET,
@@ -30,16 +54,8 @@ class PeerMessageHoldTest {
                 kind,
                 shape,
                 Message.Outcome.UNKNOWN,
-                0,
+                arrivalTimeNs,
                 false,
                 "");
-
-        var _ = holds.holdMessage(message);
-        holds.releaseMessages(List.of(message)).join();
-
-        assertThat(cell.recorder.events.stream()
-                        .filter(MessageHeld.class::isInstance)
-                        .map(event -> ((MessageHeld) event).sender().host()))
-                .isEqualTo(holdsPeer ? List.of(2, 0) : List.of(2));
     }
 }

@@ -40,6 +40,7 @@ final class AmqpFramer implements Framer {
     private boolean isInProtocolHeader = true;
 
     private boolean isCloseAnnounced;
+    private boolean isCloseRequestedByServer;
 
     AmqpFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
@@ -49,6 +50,11 @@ final class AmqpFramer implements Framer {
     @Override
     public boolean readClientData(ByteBuf data) {
         return clientFrames.containsMessage(data);
+    }
+
+    @Override
+    public boolean isCloseRequestedByServer() {
+        return isCloseRequestedByServer;
     }
 
     @Override
@@ -113,7 +119,9 @@ final class AmqpFramer implements Framer {
                 FramingException.require(
                         isInProtocolHeader || type == METHOD_FRAME || type == HEARTBEAT_FRAME,
                         "a frame on channel 0 has an unknown type");
-                isCloseAnnounced |= fromClient && type == METHOD_FRAME && body.readInt() == CONNECTION_CLOSE;
+                boolean isClose = !isInProtocolHeader && type == METHOD_FRAME && body.readInt() == CONNECTION_CLOSE;
+                isCloseAnnounced |= isClose && fromClient;
+                isCloseRequestedByServer |= isClose && !fromClient;
                 isInProtocolHeader = false;
                 endControl();
             } else if (type == METHOD_FRAME) {

@@ -85,6 +85,11 @@ public final class DetectingFramer implements Framer {
     }
 
     @Override
+    public boolean isCloseRequestedByServer() {
+        return framer.isCloseRequestedByServer();
+    }
+
+    @Override
     public boolean isCloseAnnounced() {
         return pending.getOldest() == null && framer.isCloseAnnounced();
     }

@@ -29,6 +29,11 @@ public interface Framer {
         return false;
     }
 
+    /** Returns whether the server has told the client to leave, after which either of them may close first. */
+    default boolean isCloseRequestedByServer() {
+        return false;
+    }
+
     /** Ends the pending requests, because no reply can arrive any more. */
     default void endRequests() {}
 }

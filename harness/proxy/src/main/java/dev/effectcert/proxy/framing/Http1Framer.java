@@ -46,6 +46,7 @@ final class Http1Framer implements Framer {
     private final EmbeddedDecoder responses = new EmbeddedDecoder(new ResponseDecoder());
     private @Nullable Framer webSocket;
     private boolean isCloseAnnounced;
+    private boolean isCloseRequestedByServer;
 
     private record Call(HttpRequest head, Request request) {}
 
@@ -61,6 +62,11 @@ final class Http1Framer implements Framer {
         }
         requests.readData(data);
         return true;
+    }
+
+    @Override
+    public boolean isCloseRequestedByServer() {
+        return isCloseRequestedByServer;
     }
 
     @Override
@@ -154,6 +160,8 @@ final class Http1Framer implements Framer {
             head = response;
             isCloseAnnounced = !HttpUtil.isKeepAlive(response)
                     || !HttpUtil.isKeepAlive(calls.getFirst().head());
+            isCloseRequestedByServer =
+                    isCloseAnnounced && HttpUtil.isKeepAlive(calls.getFirst().head());
             isStream = false;
             if (HttpUtil.isContentLengthSet(response) || isContentAlwaysEmpty(response)) {
                 return;

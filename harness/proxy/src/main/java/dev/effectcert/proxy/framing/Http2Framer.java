@@ -26,6 +26,7 @@ final class Http2Framer implements Framer {
     private int remainingPrefaceBytes = PREFACE_BYTES;
     private int lastStreamId;
     private boolean isCloseAnnounced;
+    private boolean isCloseRequestedByServer;
 
     Http2Framer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
@@ -42,6 +43,11 @@ final class Http2Framer implements Framer {
             splitter.endClientControl(data.readableBytes() - prefaceBytes);
         }
         return clientFrames.containsMessage(data.slice().skipBytes(prefaceBytes));
+    }
+
+    @Override
+    public boolean isCloseRequestedByServer() {
+        return isCloseRequestedByServer;
     }
 
     @Override
@@ -142,6 +148,8 @@ final class Http2Framer implements Framer {
 
         @Override
         void readGoAway(int lastAcceptedStreamId, boolean isError) {
+            // A GOAWAY that answers the client's own is no request.
+            isCloseRequestedByServer |= !fromClient && !isCloseAnnounced;
             isCloseAnnounced = !isError;
             List.copyOf(streamsById.keySet()).stream()
                     .filter(id -> !fromClient && id > lastAcceptedStreamId)

@@ -34,6 +34,7 @@ final class PostgresFramer implements Framer {
     private boolean hasReadyForQuery;
     private boolean hasCommit;
     private boolean isCloseAnnounced;
+    private boolean isCloseRequestedByServer;
 
     PostgresFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
@@ -48,6 +49,11 @@ final class PostgresFramer implements Framer {
     public boolean readClientData(ByteBuf data) {
         clientMessages.readData(data);
         return true;
+    }
+
+    @Override
+    public boolean isCloseRequestedByServer() {
+        return isCloseRequestedByServer;
     }
 
     @Override
@@ -209,6 +215,8 @@ final class PostgresFramer implements Framer {
         @Override
         void readFrame(ByteBuf header, ByteBuf body) {
             byte type = header.getByte(0);
+            // ReadyForQuery follows every error but a fatal one.
+            isCloseRequestedByServer = type == 'E';
             // A notification, a notice or a ParameterStatus may come at any time, and answers nothing.
             if (type == 'A' || type == 'N' || type == 'S' || batches.isEmpty()) {
                 readUnsolicitedMessage(type);

@@ -1,18 +1,27 @@
 package dev.effectcert.proxy.monitor;
 
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed.Traffic;
 import dev.effectcert.proxy.ConnectionObserver;
 import dev.effectcert.proxy.LinkKind;
+import dev.effectcert.proxy.LinkTarget;
 import dev.effectcert.proxy.framing.Request;
 import io.netty.buffer.ByteBuf;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the traffic of one connection into the observations of its {@link LinkMonitor}. Confined to its event loop. */
 final class ConnectionMonitor implements ConnectionObserver {
     private final LinkMonitor host;
     private final LinkKind kind;
+    private final LinkTarget target;
     private final WorkflowIdScanner outgoingScanner;
     private final WorkflowIdScanner incomingScanner;
     private final SequencedMap<Request, Long> startTimesNs = new LinkedHashMap<>();
@@ -29,11 +38,28 @@ final class ConnectionMonitor implements ConnectionObserver {
     /** Whether the latest incoming data belongs to a reply, and not to a message that the service sent unasked. */
     private boolean isReplying;
 
-    ConnectionMonitor(LinkMonitor host, LinkKind kind) {
+    /** Whether the latest incoming data came unasked, and long after the host's latest data. */
+    private boolean isPushing;
+
+    private @Nullable Long firstIncomingNs;
+    private @Nullable Request lastRequest;
+    private @Nullable Long lastRequestNs;
+    private long requestCount;
+
+    /** The shapes of the exchanges that named each workflow. Filled only under connection ownership. */
+    private final SequencedMap<Integer, Set<String>> shapesByWorkflow = new LinkedHashMap<>();
+
+    /** The workflows that have been named since the latest incoming data. */
+    private final Set<Integer> unansweredWorkflows = new LinkedHashSet<>();
+
+    private boolean isClosed;
+
+    ConnectionMonitor(LinkMonitor host, LinkKind kind, LinkTarget target) {
         this.host = host;
         this.kind = kind;
-        outgoingScanner = new WorkflowIdScanner(workflow -> host.bounds.noteMessage(workflow, lastOutgoingNs));
-        incomingScanner = new WorkflowIdScanner(workflow -> host.bounds.noteMessage(workflow, findEarliestGrantNs()));
+        this.target = target;
+        outgoingScanner = new WorkflowIdScanner(workflow -> noteWorkflow(workflow, /* isOutgoing= */ true));
+        incomingScanner = new WorkflowIdScanner(workflow -> noteWorkflow(workflow, /* isOutgoing= */ false));
         openedNs = host.getTimeNs();
         lastOutgoingNs = openedNs;
         lastIncomingNs = openedNs;
@@ -52,8 +78,56 @@ final class ConnectionMonitor implements ConnectionObserver {
             isReplying = startTimesNs.isEmpty()
                     ? isReplying && host.isRecent(lastIncomingNs)
                     : hasSingleRequest || host.isRecent(lastOutgoingNs);
+            isPushing = !isReplying && !host.isRecent(lastOutgoingNs) && (hasUnframedRequest || startTimesNs.isEmpty());
             lastIncomingNs = host.getTimeNs();
+            if (firstIncomingNs == null) {
+                firstIncomingNs = lastIncomingNs;
+                if (host.hasConnectionOwnership() && kind != LinkKind.INCOMING_PEER && !isClosed) {
+                    host.workflows.addConnection(this);
+                }
+            }
+            assignShape();
         }
+    }
+
+    private void assignShape() {
+        if (unansweredWorkflows.isEmpty()) {
+            return;
+        }
+        String shape = lastRequest == null ? "" : lastRequest.computeShape().intern();
+        if (kind == LinkKind.CLAIM) {
+            Objects.requireNonNull(host.claimShapes).addShape(shape);
+        }
+        for (int workflow : unansweredWorkflows) {
+            Set<String> shapes = shapesByWorkflow.computeIfAbsent(workflow, _ -> new HashSet<>());
+            shapes.add(shape);
+            shapesByWorkflow.putLast(workflow, shapes);
+        }
+        unansweredWorkflows.clear();
+    }
+
+    private void noteWorkflow(long workflow, boolean isOutgoing) {
+        host.bounds.noteMessage(workflow, isOutgoing ? lastOutgoingNs : findEarliestGrantNs());
+        if (workflow > Integer.MAX_VALUE) {
+            return;
+        }
+        if (host.hasConnectionOwnership()) {
+            unansweredWorkflows.add((int) workflow);
+        }
+        if (kind == LinkKind.OUTGOING_PEER) {
+            host.workflows.addPeerWorkflow(target, (int) workflow);
+        } else if (kind == LinkKind.INCOMING_PEER && !isOutgoing) {
+            host.workflows.addReceivedWorkflow((int) workflow);
+        }
+    }
+
+    Map<Integer, Set<String>> getShapesByWorkflow() {
+        return shapesByWorkflow;
+    }
+
+    /** Returns whether the connection has stayed open after incoming data, and so can hold a grant. */
+    boolean hasOutlivedReply() {
+        return firstIncomingNs != null && !host.isRecent(firstIncomingNs);
     }
 
     /** A grant precedes the message that reports it, but not the request for it. A push has only earlier traffic. */
@@ -66,6 +140,9 @@ final class ConnectionMonitor implements ConnectionObserver {
     @Override
     public void onRequestStarted(Request request) {
         startTimesNs.put(request, lastOutgoingNs);
+        lastRequest = request;
+        lastRequestNs = lastOutgoingNs;
+        requestCount++;
         firstRequestNs = Objects.requireNonNullElse(firstRequestNs, lastOutgoingNs);
         hasUnframedRequest |= !request.isFramed();
         // A claim link carries no renewal, and its waits are mostly for the locks of racers that the harness holds.
@@ -96,19 +173,74 @@ final class ConnectionMonitor implements ConnectionObserver {
 
     @Override
     public void onClosed(CloseCause cause) {
-        if (kind != LinkKind.INCOMING_PEER && cause == CloseCause.CLIENT) {
-            host.recordClosureByHost(openedNs);
-        }
-        if (kind == LinkKind.INCOMING_PEER || (cause != CloseCause.SERVER && cause != CloseCause.REFUSED)) {
+        isClosed = true;
+        host.workflows.removeConnection(this);
+        if (kind == LinkKind.INCOMING_PEER) {
             return;
         }
-        boolean isRequestPending =
-                cause == CloseCause.REFUSED || startTimesNs.keySet().stream().anyMatch(Request::isFramed);
-        // A framed protocol announces an orderly end. In any other, it directly follows a final reply.
-        boolean isAfterData = hasUnframedRequest && startTimesNs.isEmpty() && host.isRecent(lastIncomingNs);
-        if (isRequestPending || !(isAfterData && isReplying)) {
-            host.recordClosure(
-                    isRequestPending, !isRequestPending && !startTimesNs.isEmpty(), !isRequestPending && isAfterData);
+        switch (cause) {
+            case CLIENT -> {
+                host.recordClosureByHost(openedNs, lastRequestNs);
+                if (isPushing && host.isRecent(lastIncomingNs)) {
+                    // The message may have told the host to leave. Nothing proves that, so no workflow is listed.
+                    recordOrderlyClosure(List::of);
+                }
+            }
+            case SERVER, REFUSED -> recordClosureByServer(cause == CloseCause.REFUSED);
+            case REQUESTED_BY_SERVER -> recordOrderlyClosure(this::listOwnedWorkflows);
+            case ANNOUNCED -> {
+                // A prompt close obeys the host's own announcement, but the server decides when a stream ends.
+                if (!host.isRecent(lastOutgoingNs) && requestCount == 1) {
+                    recordOrderlyClosure(this::listOwnedWorkflows);
+                }
+            }
+            case FAULT -> {}
         }
+    }
+
+    private void recordClosureByServer(boolean isRefused) {
+        boolean isRequestPending = isRefused || startTimesNs.keySet().stream().anyMatch(Request::isFramed);
+        // In an unframed protocol, an orderly end directly follows a message.
+        if (!isRequestPending && hasUnframedRequest && startTimesNs.isEmpty() && host.isRecent(lastIncomingNs)) {
+            recordOrderlyClosure(this::listOwnedWorkflows);
+            return;
+        }
+        host.recordClosure(
+                isRequestPending,
+                !isRequestPending && !startTimesNs.isEmpty(),
+                /* isAfterMessage= */ false,
+                describeTraffic(
+                        isRequestPending && kind == LinkKind.OUTGOING_PEER
+                                ? host.workflows.listPeerWorkflows(target)
+                                : listOwnedWorkflows()));
+    }
+
+    /** A lease outlives an orderly end, and a connection that ends with its only reply has held nothing. */
+    private void recordOrderlyClosure(Supplier<List<Integer>> workflows) {
+        if (host.hasConnectionOwnership() && (requestCount > 1 || !hasSingleRequest || hasOutlivedReply())) {
+            host.recordClosure(
+                    /* isRequestPending= */ false,
+                    /* isDataUnanswered= */ false,
+                    /* isAfterMessage= */ true,
+                    describeTraffic(workflows.get()));
+        }
+    }
+
+    private List<Integer> listOwnedWorkflows() {
+        return host.claimShapes == null
+                ? List.of()
+                : host.workflows.listOwnedWorkflows(shapesByWorkflow, host.claimShapes, host.isShortLived(openedNs));
+    }
+
+    private Traffic describeTraffic(List<Integer> workflows) {
+        long nowNs = host.getTimeNs();
+        Map.Entry<Request, Long> unanswered = startTimesNs.lastEntry();
+        Request request = unanswered == null ? lastRequest : unanswered.getKey();
+        return new Traffic(
+                request == null ? "" : request.computeShape(),
+                unanswered == null ? 0 : nowNs - unanswered.getValue(),
+                nowNs - openedNs,
+                kind == LinkKind.OUTGOING_PEER,
+                workflows);
     }
 }

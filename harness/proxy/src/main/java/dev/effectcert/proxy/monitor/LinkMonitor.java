@@ -9,6 +9,7 @@ import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.LinkObserver;
 import dev.effectcert.proxy.LinkTarget;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records what the links of one incarnation show: its waits, the workflows that it can have claimed, and the connections
@@ -17,6 +18,8 @@ import java.time.Duration;
 public final class LinkMonitor implements LinkObserver {
     final ServiceDelayMonitor delays;
     final ClaimBounds bounds;
+    final LinkWorkflows workflows = new LinkWorkflows();
+    final @Nullable ClaimShapes claimShapes;
 
     private final Sender sender;
     private final Recorder recorder;
@@ -30,6 +33,7 @@ public final class LinkMonitor implements LinkObserver {
      * Creates the monitor of {@code sender}.
      *
      * @param maxRecordInterval how often a wait that continues is recorded
+     * @param claimShapes null without connection ownership
      * @param trafficListener runs on the event loop whenever the host has sent data
      */
     public LinkMonitor(
@@ -37,7 +41,9 @@ public final class LinkMonitor implements LinkObserver {
             Recorder recorder,
             Duration delayThreshold,
             Duration maxRecordInterval,
+            @Nullable ClaimShapes claimShapes,
             Runnable trafficListener) {
+        this.claimShapes = claimShapes;
         this.sender = sender;
         this.recorder = recorder;
         this.trafficListener = trafficListener;
@@ -49,7 +55,7 @@ public final class LinkMonitor implements LinkObserver {
 
     @Override
     public ConnectionObserver observeConnection(LinkKind kind, LinkTarget target) {
-        return new ConnectionMonitor(this, kind);
+        return new ConnectionMonitor(this, kind, target);
     }
 
     /** Starts to profile the host's requests. Its executor has just reached the gate of {@code step}, under no fault. */
@@ -75,6 +81,10 @@ public final class LinkMonitor implements LinkObserver {
         delays.stopMonitoring();
     }
 
+    boolean hasConnectionOwnership() {
+        return claimShapes != null;
+    }
+
     long getTimeNs() {
         return recorder.getTimeNs();
     }
@@ -87,17 +97,28 @@ public final class LinkMonitor implements LinkObserver {
         trafficListener.run();
     }
 
+    boolean isShortLived(long openedNs) {
+        return getTimeNs() - openedNs < minRecordedAgeNs;
+    }
+
     /** A young connection cannot have timed out in a hold, and some hosts open one for each request. */
-    void recordClosureByHost(long openedNs) {
-        long ageNs = getTimeNs() - openedNs;
-        if (!isStopped && ageNs >= minRecordedAgeNs) {
-            recorder.recordEvent(new ConnectionClosedByHost(sender, ageNs));
+    void recordClosureByHost(long openedNs, @Nullable Long lastRequestNs) {
+        long nowNs = getTimeNs();
+        boolean isYoung = hasConnectionOwnership() ? isRecent(openedNs) : isShortLived(openedNs);
+        if (!isStopped && !isYoung) {
+            recorder.recordEvent(new ConnectionClosedByHost(
+                    sender, nowNs - openedNs, lastRequestNs == null ? null : nowNs - lastRequestNs));
         }
     }
 
-    void recordClosure(boolean isRequestPending, boolean isDataUnanswered, boolean isAfterMessage) {
+    void recordClosure(
+            boolean isRequestPending,
+            boolean isDataUnanswered,
+            boolean isAfterMessage,
+            ConnectionClosed.Traffic traffic) {
         if (!isStopped) {
-            recorder.recordEvent(new ConnectionClosed(sender, isRequestPending, isDataUnanswered, isAfterMessage));
+            recorder.recordEvent(
+                    new ConnectionClosed(sender, isRequestPending, isDataUnanswered, isAfterMessage, traffic));
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed.Traffic;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.Sender;
@@ -27,8 +28,30 @@ class LinkMonitorTest {
 
     private final FakeRecorder recorder = new FakeRecorder();
     private int trafficCount;
-    private final LinkMonitor monitor =
-            new LinkMonitor(HOST, recorder, Duration.ofMillis(100), Duration.ofMillis(500), () -> trafficCount++);
+    private LinkMonitor monitor = createMonitor(/* hasConnectionOwnership= */ true);
+
+    private LinkMonitor createMonitor(boolean hasConnectionOwnership) {
+        return new LinkMonitor(
+                HOST,
+                recorder,
+                Duration.ofMillis(100),
+                Duration.ofMillis(500),
+                hasConnectionOwnership ? new ClaimShapes() : null,
+                () -> trafficCount++);
+    }
+
+    private List<ConnectionClosed> listClosures() {
+        return recorder.events.stream()
+                .filter(ConnectionClosed.class::isInstance)
+                .map(ConnectionClosed.class::cast)
+                .toList();
+    }
+
+    private List<List<Integer>> listClosedWorkflows() {
+        return listClosures().stream()
+                .map(closure -> closure.traffic().workflows())
+                .toList();
+    }
 
     @Test
     void shouldBoundAClaimByTheFirstRequestThatNamesItsWorkflow() {
@@ -84,18 +107,17 @@ class LinkMonitorTest {
         new Link(LinkKind.SERVICE).closeConnection(1, CloseCause.REFUSED);
         new Link(LinkKind.CLAIM).sendRequest(2, "/lock").sendReply(3, "").closeConnection(4, CloseCause.SERVER);
 
-        assertThat(recorder.events)
-                .containsExactly(
-                        new ConnectionClosed(HOST, true, false),
-                        new ConnectionClosed(HOST, true, false),
-                        new ConnectionClosed(HOST, false, false));
+        assertThat(listClosures()).extracting(ConnectionClosed::requestPending).containsExactly(true, true, false);
+        assertThat(listClosures()).noneMatch(closure -> closure.dataUnanswered() || closure.afterMessage());
     }
 
     @Test
     void shouldNotTakeUnansweredDataOfAnUnknownProtocolForAPendingRequest() {
         new Link(LinkKind.SERVICE).sendData(0, true, "commit 1\n").closeConnection(1, CloseCause.SERVER);
 
-        assertThat(recorder.events).containsExactly(new ConnectionClosed(HOST, false, true));
+        assertThat(recorder.events)
+                .containsExactly(new ConnectionClosed(
+                        HOST, false, true, false, new Traffic("bytes commit", 1_000_000, 1_000_000, false, List.of())));
     }
 
     @Test
@@ -111,10 +133,7 @@ class LinkMonitorTest {
                 .sendData(3200, false, "session timed out\n")
                 .closeConnection(3201, CloseCause.SERVER);
 
-        assertThat(recorder.events)
-                .filteredOn(ConnectionClosed.class::isInstance)
-                .containsExactly(
-                        new ConnectionClosed(HOST, false, false, true), new ConnectionClosed(HOST, false, false, true));
+        assertThat(listClosures()).extracting(ConnectionClosed::afterMessage).containsExactly(true, true);
     }
 
     @Test
@@ -129,7 +148,104 @@ class LinkMonitorTest {
     }
 
     @Test
+    void shouldRecordEachAnnouncedEndOfALockSession() {
+        openSession(0, 1)
+                .sendRequest(900, "/ping")
+                .sendReply(901, "")
+                .closeConnection(902, CloseCause.REQUESTED_BY_SERVER);
+        openSession(1000, 2).closeConnection(1900, CloseCause.ANNOUNCED);
+        new Link(LinkKind.SERVICE)
+                .sendData(2000, true, "lock " + WorkflowIds.formatId(3) + "\n")
+                .sendData(2001, false, "ok\n")
+                .sendData(2900, true, "ping\n")
+                .sendData(2901, false, "session ended\n")
+                .closeConnection(2902, CloseCause.SERVER);
+
+        assertThat(listClosedWorkflows()).containsExactly(List.of(1), List.of(2), List.of(3));
+    }
+
+    @Test
+    void shouldListNoWorkflowIfTheHostClosesAfterAnUnrequestedMessage() {
+        new Link(LinkKind.SERVICE)
+                .sendData(0, true, "lock " + WorkflowIds.formatId(3) + "\n")
+                .sendData(1, false, "ok\n")
+                .sendData(900, false, "session ended\n")
+                .closeConnection(901, CloseCause.CLIENT);
+
+        assertThat(listClosedWorkflows()).containsExactly(List.of());
+    }
+
+    @Test
+    void shouldRecordNoAnnouncedEndOfASingleExchangeOrOneThatTheHostAnnounced() {
+        openSession(0, 1).closeConnection(2, CloseCause.REQUESTED_BY_SERVER);
+        openSession(10, 2).sendRequest(900, "/quit").sendReply(901, "").closeConnection(902, CloseCause.ANNOUNCED);
+
+        assertThat(listClosures()).isEmpty();
+    }
+
+    @Test
+    void shouldListOnlyWorkflowsThatNoOpenConnectionCanOwn() {
+        Link lock = openSession(0, 1);
+        openSession(10, 2);
+        openSession(20, 1).closeConnection(1000, CloseCause.SERVER);
+        lock.closeConnection(1010, CloseCause.SERVER);
+        new Link(LinkKind.SERVICE).sendRequest(1020, "/lock/77").sendReply(1021, "");
+        openSession(1030, 3).closeConnection(2000, CloseCause.SERVER);
+
+        assertThat(listClosedWorkflows()).containsExactly(List.of(), List.of(1), List.of());
+    }
+
+    @Test
+    void shouldAttributeAWorkflowToTheConnectionThatCarriedItsClaim() {
+        new Link(LinkKind.CLAIM)
+                .sendRequest(0, "/lock/" + WorkflowIds.formatId(9))
+                .sendReply(1, "");
+        Link lock = openSession(10, 1);
+        Link pooled = new Link(LinkKind.SERVICE)
+                .sendRequest(20, "/read/" + WorkflowIds.formatId(1))
+                .sendReply(21, "");
+        new Link(LinkKind.SERVICE)
+                .sendRequest(30, "/status/" + WorkflowIds.formatId(1))
+                .sendReply(31, "");
+        Link abandoned = new Link(LinkKind.SERVICE).sendRequest(40, "/lock/" + WorkflowIds.formatId(1));
+        abandoned.closeConnection(41, CloseCause.CLIENT);
+        abandoned.sendReply(42, "");
+
+        pooled.closeConnection(1000, CloseCause.SERVER);
+        lock.closeConnection(1010, CloseCause.SERVER);
+
+        assertThat(listClosedWorkflows()).containsExactly(List.of(), List.of(1));
+    }
+
+    @Test
+    void shouldListTheWorkflowsThatTheHostExchangedWithARefusingPeer() {
+        new Link(LinkKind.OUTGOING_PEER, new LinkTarget.Host(0)).sendRequest(0, "/renew/" + WorkflowIds.formatId(1));
+        new Link(LinkKind.INCOMING_PEER)
+                .sendData(1, true, WorkflowIds.formatId(2))
+                .sendData(2, false, WorkflowIds.formatId(3));
+        new Link(LinkKind.OUTGOING_PEER, new LinkTarget.Host(0)).closeConnection(10, CloseCause.REFUSED);
+        new Link(LinkKind.OUTGOING_PEER, new LinkTarget.Host(1)).closeConnection(10, CloseCause.REFUSED);
+
+        assertThat(listClosedWorkflows()).containsExactly(List.of(1, 2), List.of(2));
+    }
+
+    private Link openSession(long timeMs, int workflow) {
+        setTime(timeMs);
+        return new Link(LinkKind.SERVICE)
+                .sendRequest(timeMs, "/lock/" + WorkflowIds.formatId(workflow))
+                .sendReply(timeMs + 1, "");
+    }
+
+    @Test
+    void shouldRecordTheAgeOfTheLatestRequestEvenIfItsReplyReachedTheProxy() {
+        new Link(LinkKind.CLAIM).sendRequest(100, "/ping").sendReply(101, "").closeConnection(400, CloseCause.CLIENT);
+
+        assertThat(recorder.events).containsExactly(new ConnectionClosedByHost(HOST, 400_000_000, 300_000_000L));
+    }
+
+    @Test
     void shouldRecordOnlyAnOldConnectionThatTheHostCloses() {
+        monitor = createMonitor(/* hasConnectionOwnership= */ false);
         new Link(LinkKind.SERVICE).closeConnection(499, CloseCause.CLIENT);
         new Link(LinkKind.SERVICE).closeConnection(3499, CloseCause.CLIENT);
 
@@ -138,6 +254,7 @@ class LinkMonitorTest {
 
     @Test
     void shouldRecordNoOtherEndOfAConnection() {
+        monitor = createMonitor(/* hasConnectionOwnership= */ false);
         new Link(LinkKind.SERVICE)
                 .sendData(0, true, "commit 1\n")
                 .sendData(1, false, "ok")
@@ -190,7 +307,11 @@ class LinkMonitorTest {
         private final Framer framer;
 
         Link(LinkKind kind) {
-            observer = monitor.observeConnection(kind, new LinkTarget.Service("store"));
+            this(kind, new LinkTarget.Service("store"));
+        }
+
+        Link(LinkKind kind, LinkTarget target) {
+            observer = monitor.observeConnection(kind, target);
             framer = kind == LinkKind.INCOMING_PEER ? Framer.NONE : new DetectingFramer(observer);
         }
 

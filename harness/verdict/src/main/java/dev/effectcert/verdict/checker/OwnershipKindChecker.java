@@ -4,7 +4,6 @@ import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -14,6 +13,7 @@ import dev.effectcert.verdict.history.Clocks;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.text.Messages;
 import java.util.HashMap;
 import java.util.List;
@@ -65,18 +65,18 @@ final class OwnershipKindChecker implements Checker {
         }
         Sender owner = start.event().targets().getFirst();
         return step.findEvent(GateEntered.class, entry -> entry.sender().equals(owner))
-                .filter(ownerEntry -> !hasLostConnection(ownerEntry, end))
-                .flatMap(_ -> entries.stream()
+                .flatMap(ownerEntry -> entries.stream()
                         .filter(entry -> !entry.event().sender().equals(owner)
                                 && clocks.isBefore(start, entry)
                                 && clocks.isBefore(entry, end))
                         .<Recorded<?>>map(entry -> entry)
                         .findFirst()
-                        .or(() -> findAbandonment(step, start, end)))
+                        .or(() -> findAbandonment(step, start, end))
+                        .filter(takeover -> !hasLostConnection(ownerEntry, takeover)))
                 .map(takeover -> Finding.createForStep(
                         Reason.OWNERSHIP_IS_LEASE,
                         step.getStep(),
-                        "was %s while %s was paused with its connections open, which is ownership: lease"
+                        "was %s while %s was paused, and no connection is known to have freed the step, which is ownership: lease"
                                 .formatted(
                                         takeover.event() instanceof GateEntered entry
                                                 ? "taken over by " + Messages.formatSender(entry.sender())
@@ -96,12 +96,18 @@ final class OwnershipKindChecker implements Checker {
     }
 
     /** A broker closes the connection of a consumer that misses its heartbeats. */
-    private boolean hasLostConnection(Recorded<GateEntered> ownerEntry, Recorded<FaultHealed> end) {
-        return history.log().listEvents(ConnectionClosed.class).stream()
-                .anyMatch(closure ->
-                        closure.event().sender().equals(ownerEntry.event().sender())
-                                && clocks.isBefore(ownerEntry, closure)
-                                && clocks.isBefore(closure, end));
+    private boolean hasLostConnection(Recorded<GateEntered> ownerEntry, Recorded<?> takeover) {
+        return history.links()
+                .hasProvenClosure(
+                        ownerEntry.event().sender(),
+                        new TimeRange(
+                                ownerEntry.timeNs(),
+                                clocks.convertTime(takeover, ownerEntry.getAgent())
+                                        .maxNs()),
+                        history.plan()
+                                .getWorkflowOfStep(ownerEntry.event().step())
+                                .index(),
+                        ownerEntry.timeNs());
     }
 
     @Override

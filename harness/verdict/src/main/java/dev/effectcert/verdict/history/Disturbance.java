@@ -68,8 +68,14 @@ public record Disturbance(
         HOST_STALL("%s without any traffic from the host"),
         SERVICE_DELAY("%s of waiting for a service"),
         SLOW_CLAIM("a claim that took %s"),
+        /**
+         * It can be the host's sign of life, or the mere acknowledgement of a grant. It begins with the request, and
+         * the reply follows after {@code doubtNs}.
+         */
+        REPLY_HOLD("its reply to a peer, which the harness held for %s"),
         STATUS_DELAY("%s of slow status requests"),
         UNFRAMED_CLOSED_LINK("a connection of an unknown protocol that a service or a peer closed"),
+        UNATTRIBUTED_CLOSED_LINK("a closed connection that is not known to have held the step"),
         /** The engine has a service too, which may hold all of its state. */
         PEER_EXIT_BESIDE_SERVICE("the exit of a peer"),
         /** The harness version that recorded the run did not measure service latency. */

@@ -205,7 +205,13 @@ public final class Disturbances {
     private void addExperimentActions(RunLog log) {
         for (Recorded<MessageHeld> record : log.listEvents(MessageHeld.class)) {
             MessageHeld hold = record.event();
-
+            Long delayNs = hold.replyDelayNs();
+            if (delayNs != null) {
+                TimeRange period = new TimeRange(record.timeNs() - hold.durationNs() - delayNs, record.timeNs());
+                addDisturbance(new Disturbance(
+                        Kind.REPLY_HOLD, hold.sender(), record.getAgent(), period, List.of(record.id()), delayNs));
+                continue;
+            }
             addDisturbance(Disturbance.createMeasured(classifyHold(hold), hold.sender(), record, hold.durationNs()));
             if (hold.connectionClosed()) {
                 addDisturbance(Disturbance.createMeasured(Kind.CLOSED_HOLD, hold.sender(), record, hold.durationNs()));

@@ -9,8 +9,10 @@ import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.verdict.history.ClosureClassifier.Closure;
 import dev.effectcert.verdict.history.Disturbance.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -26,18 +28,23 @@ import java.util.stream.Stream;
 
 /** The waits and closed connections of each host incarnation. A run can have millions, so they are indexed by time. */
 public final class LinkDisturbances {
+    private static final int NO_WORKFLOW = -1;
+
     /** Holds the disjoint periods of each kind by their ends. */
     private final Map<Sender, Map<Kind, NavigableMap<Long, Disturbance>>> bySender = new HashMap<>();
 
     /** Holds each part of a long poll, from the start of its request, by its end. */
     private final Map<Sender, NavigableMap<Long, Disturbance>> longPollsBySender = new HashMap<>();
 
+    private final Map<Sender, NavigableMap<Long, List<Closure>>> closuresBySender = new HashMap<>();
+
     private final long stallNs;
 
     LinkDisturbances(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
         stallNs = plan.getStallThreshold().toNanos();
-        addWaits(plan, log, disturbances);
-        addClosedConnections(plan, log, clocks, disturbances);
+        RequestShapes shapes = new RequestShapes(plan, log);
+        addWaits(plan, log, shapes, disturbances);
+        addClosedConnections(log, new ClosureClassifier(plan, log, clocks, shapes, disturbances));
         if (plan.getManifest().hasConnectionOwnership()) {
             addTimedOutConnections(plan, log, disturbances);
         }
@@ -59,7 +66,7 @@ public final class LinkDisturbances {
         }
     }
 
-    /** Streams all disturbances of {@code sender} but its long polls. */
+    /** Streams all disturbances of {@code sender} but its long polls and those of {@link #listClosures}. */
     public Stream<Disturbance> streamForSender(Sender sender) {
         Stream.Builder<Disturbance> disturbances = Stream.builder();
         forEachOfSender(sender, TimeRange.UNBOUNDED, disturbances);
@@ -80,6 +87,45 @@ public final class LinkDisturbances {
         }
     }
 
+    /**
+     * Lists the connections of {@code sender} that a service or a peer closed in {@code window}, as they concern an
+     * execution of {@code workflow} that began at {@code startNs}. Those that closed together are one disturbance.
+     *
+     * @param executionCount how often {@code sender} began the step. More connections than that cannot each have owned
+     *     it: they are a stream about the workflow, which the host opens again whenever it ends
+     */
+    public List<Disturbance> listClosures(
+            Sender sender, TimeRange window, int workflow, long startNs, long executionCount) {
+        long delayNs = stallNs / Disturbance.RECORD_DELAY_DIVISOR;
+        List<Closure> closures = new ArrayList<>();
+        closuresBySender
+                .getOrDefault(sender, Collections.emptyNavigableMap())
+                .subMap(window.minNs(), true, Math.max(window.minNs(), window.maxNs() + delayNs), true)
+                .values()
+                .forEach(closures::addAll);
+        boolean isReopened = closures.stream()
+                        .filter(closure -> closure.record().timeNs() >= startNs && closure.appearsToOwn(workflow))
+                        .count()
+                > executionCount;
+        NavigableMap<Long, Disturbance> facts = new TreeMap<>();
+        NavigableMap<Long, Disturbance> doubts = new TreeMap<>();
+        for (Closure closure : closures) {
+            if (closure.minStartNs() <= startNs) {
+                boolean isFact = closure.provesLoss().test(workflow) && !(isReopened && closure.appearsToOwn(workflow));
+                Kind kind = isFact ? Kind.CLOSED_LINK : closure.getDoubtKind();
+                mergeDisturbance(
+                        isFact ? facts : doubts, Disturbance.createMeasured(kind, sender, closure.record(), delayNs));
+            }
+        }
+        return Stream.concat(facts.values().stream(), doubts.values().stream()).toList();
+    }
+
+    /** Returns whether {@link #listClosures} has a proven loss of a host that is held, and so reopens nothing. */
+    public boolean hasProvenClosure(Sender sender, TimeRange window, int workflow, long startNs) {
+        return listClosures(sender, window, workflow, startNs, Long.MAX_VALUE).stream()
+                .anyMatch(closure -> closure.kind() == Kind.CLOSED_LINK);
+    }
+
     /** Lists the long polls of {@code sender} around a range on its agent's clock, including all that overlap it. */
     public List<Disturbance> listLongPolls(Sender sender, long fromNs, long toNs) {
         // An open request is recorded once per stall threshold.
@@ -89,8 +135,7 @@ public final class LinkDisturbances {
                 .values());
     }
 
-    private void addWaits(Plan plan, RunLog log, Disturbances disturbances) {
-        RequestShapes shapes = new RequestShapes(plan, log);
+    private void addWaits(Plan plan, RunLog log, RequestShapes shapes, Disturbances disturbances) {
         Duration takeoverTimeout = plan.getManifest().timings().takeoverTimeout();
         long takeoverNs = takeoverTimeout == null ? TimeRange.INFINITY_NS : takeoverTimeout.toNanos();
         LegacyHeldWaits heldWaits = new LegacyHeldWaits(log, stallNs);
@@ -130,42 +175,15 @@ public final class LinkDisturbances {
                 .forEach(period -> addDisturbance(wait.withPeriod(period)));
     }
 
-    private void addClosedConnections(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
-        for (Recorded<ConnectionClosed> closure : log.listEvents(ConnectionClosed.class)) {
-            // A lease outlives an idle connection, and a crash and the connections that it closes are one loss.
-            boolean isFact = closure.event().requestPending()
-                    || (plan.getManifest().hasConnectionOwnership()
-                            && (!Boolean.TRUE.equals(closure.event().afterMessage())
-                                    || isDuringLongHold(plan, closure, disturbances)));
-            if ((isFact || closure.event().dataUnanswered())
-                    && disturbances
-                            .streamServiceOutages()
-                            .noneMatch(outage ->
-                                    outage.period().overlapsRange(clocks.convertTime(closure, outage.agent())))) {
-                addDisturbance(Disturbance.createMeasured(
-                        isFact ? Kind.CLOSED_LINK : Kind.UNFRAMED_CLOSED_LINK,
-                        closure.event().sender(),
-                        closure,
-                        stallNs / Disturbance.RECORD_DELAY_DIVISOR));
-            }
+    private void addClosedConnections(RunLog log, ClosureClassifier classifier) {
+        for (Recorded<ConnectionClosed> record : log.listEvents(ConnectionClosed.class)) {
+            classifier.classifyClosure(record).ifPresent(closure -> {
+                closuresBySender
+                        .computeIfAbsent(record.event().sender(), _ -> new TreeMap<>())
+                        .computeIfAbsent(record.timeNs(), _ -> new ArrayList<>())
+                        .add(closure);
+            });
         }
-    }
-
-    /** A session's timeout and the routine end of a stream look alike, and only a hold gives cause for the former. */
-    private static boolean isDuringLongHold(Plan plan, Recorded<ConnectionClosed> closure, Disturbances disturbances) {
-        return streamLongHolds(plan, closure.event().sender(), closure.getAgent(), disturbances)
-                .anyMatch(hold -> hold.period().containsTime(closure.timeNs()));
-    }
-
-    private static Stream<Disturbance> streamLongHolds(Plan plan, Sender sender, int agent, Disturbances disturbances) {
-        return disturbances
-                .streamForHost(sender.host(), agent)
-                .filter(hold -> hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
-                .filter(hold -> sender.equals(hold.sender()) && hold.period().getLengthNs() >= getLongHoldNs(plan));
-    }
-
-    private static long getLongHoldNs(Plan plan) {
-        return Plan.listTimeouts(plan.getManifest().timings()).getLast().toNanos();
     }
 
     /**
@@ -173,30 +191,42 @@ public final class LinkDisturbances {
      * One hold is one loss, however many connections either side closes.
      */
     private void addTimedOutConnections(Plan plan, RunLog log, Disturbances disturbances) {
-        long timeoutNs = getLongHoldNs(plan);
+        long timeoutNs = ClosureClassifier.getLongHoldNs(plan);
         Set<List<RecordId>> usedHolds = new HashSet<>();
         for (Recorded<ConnectionClosedByHost> closure : log.listEvents(ConnectionClosedByHost.class)) {
             Sender sender = closure.event().sender();
             long openedNs = closure.timeNs() - closure.event().ageNs();
-            streamLongHolds(plan, sender, closure.getAgent(), disturbances)
-                    .filter(hold -> openedNs <= hold.getStartNs())
-                    .filter(hold -> new TimeRange(hold.getStartNs() + timeoutNs / 2, hold.getEndNs() + stallNs)
-                            .containsTime(closure.timeNs()))
+            ClosureClassifier.streamHolds(sender, closure.getAgent(), disturbances)
+                    .filter(hold -> openedNs <= hold.getStartNs() && closure.timeNs() <= hold.getEndNs() + stallNs)
+                    .filter(hold -> hasHeldRequest(hold, closure)
+                            || (hold.period().getLengthNs() >= timeoutNs
+                                    && hold.getStartNs() + timeoutNs / 2 <= closure.timeNs()))
                     .findFirst()
-                    .filter(hold -> streamForSender(sender)
-                            .noneMatch(other -> other.kind() == Kind.CLOSED_LINK
-                                    && other.period().overlapsRange(hold.period())))
+                    .filter(hold -> !hasProvenClosure(sender, hold.period(), NO_WORKFLOW, hold.getStartNs()))
                     .filter(hold -> usedHolds.add(hold.records()))
                     .ifPresent(_ -> addDisturbance(Disturbance.createMeasured(
                             Kind.CLOSED_HOLD, sender, closure, stallNs / Disturbance.RECORD_DELAY_DIVISOR)));
         }
     }
 
-    /** Joins {@code disturbance} with those of its kind that it overlaps, and keeps the first of their records. */
+    /** No manifest declares the timeout of a store's driver, so any wait for a request of the hold can have exceeded it. */
+    private boolean hasHeldRequest(Disturbance hold, Recorded<ConnectionClosedByHost> closure) {
+        long delayNs = stallNs / Disturbance.RECORD_DELAY_DIVISOR;
+        Long ageNs = closure.event().requestAgeNs();
+        return ageNs != null
+                && hold.getStartNs() - delayNs <= closure.timeNs() - ageNs
+                && hold.period().addMargin(-delayNs).containsTime(closure.timeNs());
+    }
+
     private void addDisturbance(Disturbance disturbance) {
-        NavigableMap<Long, Disturbance> byEnd = bySender.computeIfAbsent(
-                        disturbance.sender(), _ -> new EnumMap<>(Kind.class))
-                .computeIfAbsent(disturbance.kind(), _ -> new TreeMap<>());
+        mergeDisturbance(
+                bySender.computeIfAbsent(disturbance.sender(), _ -> new EnumMap<>(Kind.class))
+                        .computeIfAbsent(disturbance.kind(), _ -> new TreeMap<>()),
+                disturbance);
+    }
+
+    /** Joins {@code disturbance} with those in {@code byEnd} that it overlaps, and keeps the first of their records. */
+    private static void mergeDisturbance(NavigableMap<Long, Disturbance> byEnd, Disturbance disturbance) {
         TimeRange period = disturbance.period();
         List<RecordId> records = disturbance.records();
         for (Disturbance other :

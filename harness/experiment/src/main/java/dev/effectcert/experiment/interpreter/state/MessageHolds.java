@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Holds and releases messages, and records every hold, however short. Thread-safe. */
 public final class MessageHolds {
@@ -23,6 +24,9 @@ public final class MessageHolds {
 
     private final Map<Long, Sender> peers = new ConcurrentHashMap<>();
 
+    /** By exchange id. */
+    private final Map<Long, Long> peerRequestTimesNs = new ConcurrentHashMap<>();
+
     public MessageHolds(Cell cell, IdleTraffic idleTraffic) {
         this.cell = cell;
         this.idleTraffic = idleTraffic;
@@ -30,6 +34,13 @@ public final class MessageHolds {
 
     public boolean isIdleTraffic(Message message) {
         return idleTraffic.isIdleShape(message.shape());
+    }
+
+    /** Must be called for each message, held or not. */
+    public void noteMessage(Message message) {
+        if (message.kind() == Message.Kind.REQUEST && message.peer().isPresent()) {
+            peerRequestTimesNs.putIfAbsent(message.exchangeId(), message.arrivalTimeNs());
+        }
     }
 
     /** Returns the decision that the interceptor must give for {@code message}. */
@@ -46,21 +57,28 @@ public final class MessageHolds {
                 .thenAccept(releases -> releases.forEach(this::recordHold));
     }
 
-    /** A request between two hosts holds both: either can be the executor that waits for it. */
+    /** A message between two hosts is recorded for both: either can be the executor that depends on it. */
     private void recordHold(ReleasedMessage release) {
         Message message = release.message();
         boolean isRequest = message.kind() == Message.Kind.REQUEST;
         Sender sender = Objects.requireNonNull(senders.remove(message.id()));
-        recordHoldOfHost(release, sender, isRequest);
+        recordHoldOfHost(release, sender, isRequest, null);
         Sender peer = peers.remove(message.id());
         // A host does not wait for its own reply, unless that is its sign of life or blocks what follows.
         boolean holdsPeer = isRequest || isIdleTraffic(message) || release.blockedMessageCount() > 0;
-        if (peer != null && holdsPeer && !peer.equals(sender)) {
-            recordHoldOfHost(release, peer, !isRequest);
+        if (peer != null && !peer.equals(sender)) {
+            recordHoldOfHost(
+                    release,
+                    peer,
+                    !isRequest,
+                    holdsPeer
+                            ? null
+                            : message.arrivalTimeNs() - peerRequestTimesNs.getOrDefault(message.exchangeId(), 0L));
         }
     }
 
-    private void recordHoldOfHost(ReleasedMessage release, Sender sender, boolean fromHost) {
+    private void recordHoldOfHost(
+            ReleasedMessage release, Sender sender, boolean fromHost, @Nullable Long replyDelayNs) {
         Message message = release.message();
         Recorder recorder = cell.getRecorder();
         recorder.recordEvent(new MessageHeld(
@@ -70,6 +88,7 @@ public final class MessageHolds {
                 isIdleTraffic(message),
                 release.blockedMessageCount(),
                 !release.isConnectionOpen(),
-                recorder.getTimeNs() - message.arrivalTimeNs()));
+                recorder.getTimeNs() - message.arrivalTimeNs(),
+                replyDelayNs));
     }
 }

@@ -12,7 +12,13 @@ final class BrokenLinkRule implements LossRule {
     @Override
     public Stream<Loss> streamLosses(Handover handover) {
         return handover.owner().disturbances().stream().flatMap(cause -> switch (cause.kind()) {
-            case BROKEN_LINK, CLOSED_LINK, CLOSED_HOLD, PEER_EXIT, UNFRAMED_CLOSED_LINK, PEER_EXIT_BESIDE_SERVICE ->
+            case BROKEN_LINK,
+                    CLOSED_LINK,
+                    CLOSED_HOLD,
+                    PEER_EXIT,
+                    UNFRAMED_CLOSED_LINK,
+                    UNATTRIBUTED_CLOSED_LINK,
+                    PEER_EXIT_BESIDE_SERVICE ->
                 streamBreak(handover, cause, cause.getEndNs(), findRerunNs(handover, cause));
             case SERVICE_OUTAGE -> streamOutageLosses(handover, cause);
             default -> Stream.empty();

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.classifier.ownership;
 
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -8,6 +9,7 @@ import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Selects what touched one executor of a step, and puts it on that executor's clock. A proof gets no noise. */
@@ -26,6 +30,7 @@ final class DisturbanceSelector {
     private final EngineTimeouts timeouts;
     private final Certainty certainty;
     private final List<Disturbance> claims;
+    private final Map<Sender, Long> executionCounts;
     private final Map<RecordId, Disturbance> anomalies;
 
     DisturbanceSelector(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
@@ -34,22 +39,31 @@ final class DisturbanceSelector {
         this.timeouts = timeouts;
         this.certainty = certainty;
         anomalies = step.indexAckAnomalies();
+        executionCounts = Stream.concat(
+                        step.listEvents(GateEntered.class).stream()
+                                .map(entry -> entry.event().sender()),
+                        step.getExecutions().stream()
+                                .filter(execution -> !(execution.start().event() instanceof GateEntered))
+                                .map(Execution::executor))
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
         claims = new ArrayList<>(step.listHolds());
         claims.removeIf(hold -> hold.kind() == Kind.GATE_HOLD);
     }
 
     /** Returns a new list, without what ended too long before {@code claimNs} to have aged a lease. */
-    List<Disturbance> selectDisturbances(Sender executor, int agent, long claimNs, List<Recorded<Attempt>> attempts) {
+    List<Disturbance> selectDisturbances(
+            Sender executor, int agent, long claimNs, long startNs, List<Recorded<Attempt>> attempts) {
         TimeRange window = new TimeRange(claimNs - timeouts.getSettlementNs(), findLastRecordNs(agent));
         List<Disturbance> selected = new ArrayList<>();
         Consumer<Disturbance> selector = disturbance -> {
             if (disturbance.sender() == null || executor.equals(disturbance.sender())) {
-                addDisturbance(disturbance, agent, window, selected);
+                addDisturbance(classifyReplyHold(disturbance, startNs, attempts), agent, window, selected);
             }
         };
         history.disturbances().forEachOfHost(executor.host(), agent, selector);
         claims.forEach(selector);
         history.links().forEachOfSender(executor, window, selector);
+        listClosures(executor, window, startNs).forEach(selector);
         if (hasPeerLinks()) {
             streamPeerExits(executor).forEach(selector);
         }
@@ -64,6 +78,27 @@ final class DisturbanceSelector {
                     .forEach(refusal -> addDisturbance(refusal, agent, window, selected));
         }
         return selected;
+    }
+
+    /** A reply from an execution that is under way acknowledges no grant: it answers a probe, or reports the result. */
+    private Disturbance classifyReplyHold(Disturbance hold, long startNs, List<Recorded<Attempt>> attempts) {
+        long replyNs = hold.getStartNs() + hold.doubtNs();
+        boolean isFromExecution = hold.kind() == Kind.REPLY_HOLD
+                && (startNs < hold.getStartNs()
+                        || attempts.stream()
+                                .limit(1)
+                                .anyMatch(attempt -> history.clocks()
+                                                .convertTime(attempt, hold.agent())
+                                                .maxNs()
+                                        < replyNs));
+        return isFromExecution
+                ? new Disturbance(
+                        Kind.MESSAGE_HOLD,
+                        hold.sender(),
+                        hold.agent(),
+                        new TimeRange(replyNs, hold.getEndNs()),
+                        hold.records())
+                : hold;
     }
 
     /** Lists the pauses and partitions of peers that ended just before {@code startNs}, and can have kept a grant back. */
@@ -166,9 +201,14 @@ final class DisturbanceSelector {
         TimeRange downtime = history.clocks()
                 .convertRange(
                         exit.period(), exit.agent(), history.incarnations().getAgent(executor));
-        List<Kind> kinds = new ArrayList<>();
-        history.links().forEachOfSender(executor, downtime, cause -> kinds.add(cause.kind()));
-        return kinds.contains(Kind.CLOSED_LINK) || kinds.contains(Kind.UNFRAMED_CLOSED_LINK);
+        return listClosures(executor, downtime, TimeRange.INFINITY_NS).stream()
+                .anyMatch(closure -> closure.kind() != Kind.UNATTRIBUTED_CLOSED_LINK);
+    }
+
+    private List<Disturbance> listClosures(Sender executor, TimeRange window, long startNs) {
+        int workflow = history.plan().getWorkflowOfStep(step.getStep()).index();
+        return history.links()
+                .listClosures(executor, window, workflow, startNs, executionCounts.getOrDefault(executor, 1L));
     }
 
     private Disturbance convertDisturbance(Disturbance disturbance, int agent) {

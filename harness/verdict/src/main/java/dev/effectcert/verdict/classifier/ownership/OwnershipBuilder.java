@@ -99,6 +99,12 @@ final class OwnershipBuilder {
             // An outbox may have held the dependency's delivery too.
             boolean mayPrecedeTriggers = certainty == Certainty.POSSIBLE && traits.hasOutbox();
             for (Sender executor : listOtherExecutors(execution, traits)) {
+                // A process that never learned of the workflow saved none of its deliveries.
+                if (certainty == Certainty.PROVEN
+                        && traits.namesWorkflows()
+                        && history.claimBounds().findBoundNs(workflow, executor) == TimeRange.INFINITY_NS) {
+                    continue;
+                }
                 candidates.add(createOwnership(
                         executor,
                         mayPrecedeTriggers ? submission : openings,
@@ -205,7 +211,7 @@ final class OwnershipBuilder {
                 workflowLeaseNs = TimeRange.INFINITY_NS;
             }
         }
-        List<Disturbance> disturbances = selector.selectDisturbances(executor, agent, claimNs, attempts);
+        List<Disturbance> disturbances = selector.selectDisturbances(executor, agent, claimNs, startNs, attempts);
         List<Disturbance> heldMessages = new ArrayList<>(disturbances);
         heldMessages.removeIf(hold -> !hold.kind().isHeldMessage());
         long maxAgeNs = dependencyNs <= claimNs ? timeouts.takeoverNs() : timeouts.stallNs();
@@ -274,11 +280,12 @@ final class OwnershipBuilder {
                 .orElse(-TimeRange.INFINITY_NS);
     }
 
-    /** A wait for a timer, a signal, the next tick or a sibling begins without a record, and counts as a dependent step. */
+    /**
+     * A wait for a timer, a signal or the next tick begins without a record, and counts as a dependent step. A wait for
+     * a sibling does not, since an engine may record its branches only at their join.
+     */
     private boolean precedesWait() {
-        int index = step.getStep() - workflow.firstStep();
-        boolean isBranch = workflow.branched() && 0 < index && index < workflow.stepCount() - 1;
-        return isBranch || workflow.isSchedule() || (workflow.waitKind() != null && index == 0);
+        return workflow.isSchedule() || (workflow.waitKind() != null && step.getStep() == workflow.firstStep());
     }
 
     /** A message that was held before the step was claimable matters only to a workflow lease that had not yet ended. */

@@ -1,0 +1,20 @@
+package dev.effectcert.proxy.monitor;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The shapes of the requests that named a workflow on a claim link, which carries only claims. Thread-safe. */
+public final class ClaimShapes {
+    private final Set<String> shapes = ConcurrentHashMap.newKeySet();
+
+    void addShape(String shape) {
+        if (shapes.size() < ServiceDelayMonitor.MAX_SHAPES) {
+            shapes.add(shape);
+        }
+    }
+
+    List<String> selectClaims(Set<String> candidates) {
+        return candidates.stream().filter(shapes::contains).toList();
+    }
+}

@@ -1,0 +1,87 @@
+package dev.effectcert.proxy.monitor;
+
+import dev.effectcert.proxy.LinkTarget;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Tells which workflows of one incarnation a closed connection concerns. Confined to its event loop. */
+final class LinkWorkflows {
+    /** Bounds the size of a record. The close leaves only doubt for a workflow that is omitted. */
+    private static final int MAX_LISTED_WORKFLOWS = 256;
+
+    private final Set<ConnectionMonitor> answeredConnections = new HashSet<>();
+    private final Map<LinkTarget, SequencedSet<Integer>> workflowsByPeer = new HashMap<>();
+
+    /** An incoming connection does not show which peer opened it. */
+    private final SequencedSet<Integer> receivedWorkflows = new LinkedHashSet<>();
+
+    void addConnection(ConnectionMonitor connection) {
+        answeredConnections.add(connection);
+    }
+
+    void removeConnection(ConnectionMonitor connection) {
+        answeredConnections.remove(connection);
+    }
+
+    void addPeerWorkflow(LinkTarget peer, int workflow) {
+        addWorkflow(getPeerWorkflows(peer), workflow);
+    }
+
+    void addReceivedWorkflow(int workflow) {
+        addWorkflow(receivedWorkflows, workflow);
+    }
+
+    List<Integer> listPeerWorkflows(LinkTarget peer) {
+        return Stream.concat(getPeerWorkflows(peer).stream(), receivedWorkflows.stream())
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Lists those workflows of a closed connection that no open connection can own.
+     *
+     * @param isShortLived whether the closed connection was so, in which case one that has only just been answered counts too
+     */
+    List<Integer> listOwnedWorkflows(
+            SequencedMap<Integer, Set<String>> shapesByWorkflow, ClaimShapes claimShapes, boolean isShortLived) {
+        List<Map<Integer, Set<String>>> others = answeredConnections.stream()
+                .filter(connection -> isShortLived || connection.hasOutlivedReply())
+                .map(ConnectionMonitor::getShapesByWorkflow)
+                .toList();
+        return shapesByWorkflow.reversed().entrySet().stream()
+                .limit(MAX_LISTED_WORKFLOWS)
+                .filter(entry -> {
+                    List<String> claims = claimShapes.selectClaims(entry.getValue());
+                    return others.stream().noneMatch(other -> canOwn(other, entry.getKey(), claims));
+                })
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /**
+     * If the closed connection carried {@code claims} of the workflow, only one that carried them too can own it instead.
+     * Otherwise any can that named it, or that named no workflow at all, since it may lock by a numeric key.
+     */
+    private static boolean canOwn(Map<Integer, Set<String>> shapesByWorkflow, int workflow, List<String> claims) {
+        Set<String> shapes = shapesByWorkflow.get(workflow);
+        return shapes == null ? claims.isEmpty() && shapesByWorkflow.isEmpty() : shapes.containsAll(claims);
+    }
+
+    private SequencedSet<Integer> getPeerWorkflows(LinkTarget peer) {
+        return workflowsByPeer.computeIfAbsent(peer, _ -> new LinkedHashSet<>());
+    }
+
+    private static void addWorkflow(SequencedSet<Integer> workflows, int workflow) {
+        workflows.addLast(workflow);
+        if (workflows.size() > MAX_LISTED_WORKFLOWS / 2) {
+            workflows.removeFirst();
+        }
+    }
+}

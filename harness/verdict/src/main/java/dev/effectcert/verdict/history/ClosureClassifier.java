@@ -1,0 +1,123 @@
+package dev.effectcert.verdict.history;
+
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed.Traffic;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.verdict.history.Disturbance.Kind;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/** Decides which executions a connection that a service or a peer closed has ended, or can have ended. */
+final class ClosureClassifier {
+    /**
+     * A close that can have been a loss.
+     *
+     * @param minStartNs it concerns no execution that began earlier
+     * @param provesLoss tests the index of a workflow. For the other workflows the close leaves doubt
+     */
+    record Closure(Recorded<ConnectionClosed> record, long minStartNs, IntPredicate provesLoss) {
+        boolean appearsToOwn(int workflow) {
+            Traffic traffic = record.event().traffic();
+            return traffic != null
+                    && !record.event().requestPending()
+                    && traffic.workflows().contains(workflow);
+        }
+
+        Kind getDoubtKind() {
+            return record.event().dataUnanswered() ? Kind.UNFRAMED_CLOSED_LINK : Kind.UNATTRIBUTED_CLOSED_LINK;
+        }
+    }
+
+    private final Plan plan;
+    private final Clocks clocks;
+    private final Disturbances disturbances;
+
+    /** The latest requests of the connections that were closed under no fault. */
+    private final Set<String> routineShapes = new HashSet<>();
+
+    /** Those of them that wait by design, and that the service ends by closing the connection. */
+    private final Set<String> longPollShapes = new HashSet<>();
+
+    ClosureClassifier(Plan plan, RunLog log, Clocks clocks, RequestShapes shapes, Disturbances disturbances) {
+        this.plan = plan;
+        this.clocks = clocks;
+        this.disturbances = disturbances;
+        for (Recorded<ConnectionClosed> record : log.listEvents(ConnectionClosed.class)) {
+            Traffic traffic = record.event().traffic();
+            if (traffic == null || !isUndisturbed(record)) {
+                continue;
+            }
+            routineShapes.add(traffic.request());
+            if (!traffic.toPeer()
+                    && !shapes.isPrompt(traffic.request())
+                    && (shapes.mayBeLongPoll(traffic.request())
+                            || traffic.waitNs() >= plan.getStallThreshold().toNanos())) {
+                longPollShapes.add(traffic.request());
+            }
+        }
+    }
+
+    /** Returns empty if the close is no loss of its own. */
+    Optional<Closure> classifyClosure(Recorded<ConnectionClosed> record) {
+        ConnectionClosed event = record.event();
+        Traffic traffic = event.traffic();
+        // A crash and the connections that it closes are one loss.
+        if (disturbances
+                .streamServiceOutages()
+                .anyMatch(outage -> outage.period().overlapsRange(clocks.convertTime(record, outage.agent())))) {
+            return Optional.empty();
+        }
+        boolean hasFailedRequest = event.requestPending() || event.dataUnanswered();
+        boolean hasConnectionOwnership = plan.getManifest().hasConnectionOwnership();
+        if (!hasFailedRequest && !hasConnectionOwnership) {
+            return Optional.empty();
+        }
+        if (traffic == null) {
+            return Optional.of(
+                    new Closure(record, -TimeRange.INFINITY_NS, _ -> event.requestPending() || hasConnectionOwnership));
+        }
+        return Optional.of(new Closure(
+                record,
+                hasFailedRequest ? -TimeRange.INFINITY_NS : record.timeNs() - traffic.ageNs(),
+                selectLostWorkflows(record, traffic)));
+    }
+
+    private IntPredicate selectLostWorkflows(Recorded<ConnectionClosed> record, Traffic traffic) {
+        if (record.event().requestPending() && !longPollShapes.contains(traffic.request())) {
+            // Hosts may poll every peer, also one that holds nothing of the step.
+            return traffic.toPeer() ? traffic.workflows()::contains : _ -> true;
+        }
+        if (record.event().requestPending() || !plan.getManifest().hasConnectionOwnership()) {
+            return _ -> false;
+        }
+        // A session that times out in a hold can own steps that other connections claimed.
+        boolean isCausedByHold = !routineShapes.contains(traffic.request())
+                && streamHolds(record.event().sender(), record.getAgent(), disturbances)
+                        .anyMatch(hold -> hold.period().getLengthNs() >= getLongHoldNs(plan)
+                                && hold.period().containsTime(record.timeNs()));
+        return isCausedByHold ? _ -> true : traffic.workflows()::contains;
+    }
+
+    private boolean isUndisturbed(Recorded<ConnectionClosed> record) {
+        TimeRange period = new TimeRange(record.timeNs() - getLongHoldNs(plan), record.timeNs());
+        return disturbances
+                .streamForHost(record.event().sender().host(), record.getAgent())
+                .noneMatch(cause ->
+                        cause.period().overlapsRange(clocks.convertRange(period, record.getAgent(), cause.agent())));
+    }
+
+    static Stream<Disturbance> streamHolds(Sender sender, int agent, Disturbances disturbances) {
+        return disturbances
+                .streamForHost(sender.host(), agent)
+                .filter(hold -> hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
+                .filter(hold -> sender.equals(hold.sender()));
+    }
+
+    static long getLongHoldNs(Plan plan) {
+        return Plan.listTimeouts(plan.getManifest().timings()).getLast().toNanos();
+    }
+}
