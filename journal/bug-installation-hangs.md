@@ -11,4 +11,4 @@ The tester's run now starts without that agent. `outageTimeout` as the limit of 
 
 **Tests.** `DiskMonitorTest`, `RunSealerTest`.
 
-**Cost.** A new health state. A coordinator in it hands over to a healthy standby.
+**Cost.** A new health state. A coordinator in it hands over to a healthy standby; the same tester had shown that one with a frozen disk kept its lease.

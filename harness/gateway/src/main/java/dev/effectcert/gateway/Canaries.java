@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ final class Canaries {
     private final Set<Integer> reachedShards = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> everyShardReached = new CompletableFuture<>();
     private volatile boolean isStopped;
+    private volatile @Nullable Long startNs;
 
     Canaries(Vertx vertx, GatewayConfig config, Recorder recorder, String gatewayUrl, String credential) {
         this.vertx = vertx;
@@ -73,6 +75,7 @@ final class Canaries {
 
     CompletableFuture<Void> startPlanting() {
         if (isStarted.compareAndSet(false, true)) {
+            startNs = System.nanoTime();
             for (int shard = 0; shard < config.run().shardCount(); shard++) {
                 plantCanary();
             }
@@ -85,6 +88,12 @@ final class Canaries {
             });
         }
         return everyShardReached.copy();
+    }
+
+    /** Returns how long {@link #startPlanting} has been waiting. No lane reports that, because its other records avoid a shard that is down. */
+    long getStartDelayNs() {
+        Long start = startNs;
+        return start == null || everyShardReached.isDone() ? 0 : System.nanoTime() - start;
     }
 
     void stopPlanting() {

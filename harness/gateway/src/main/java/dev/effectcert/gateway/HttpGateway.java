@@ -135,7 +135,8 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public GatewayCounters getCounters() {
-        return sequencer.getCounters(TimeUnit.NANOSECONDS.toMillis(loops.getStorageDelayNs()));
+        return sequencer.getCounters(
+                TimeUnit.NANOSECONDS.toMillis(Math.max(loops.getStorageDelayNs(), canaries.getStartDelayNs())));
     }
 
     @Override

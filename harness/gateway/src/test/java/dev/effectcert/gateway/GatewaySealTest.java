@@ -77,9 +77,11 @@ class GatewaySealTest extends GatewayFixture {
         assertThat(gateway.prepareSeal().join()).isFalse();
         assertThat(gateway.getAccruedQuiet()).isZero();
         assertThat(listEvents(CanaryPlanted.class)).isEmpty();
+        assertThat(gateway.getCounters().storageDelayMs()).isPositive();
 
         writers.forEach(MemoryWriter::restoreQuorum);
         assertThat(everyShardReached).succeedsWithin(Duration.ofSeconds(10));
+        assertThat(gateway.getCounters().storageDelayMs()).isZero();
     }
 
     @Test

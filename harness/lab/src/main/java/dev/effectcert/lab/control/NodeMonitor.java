@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -74,6 +75,19 @@ final class NodeMonitor implements AutoCloseable {
             }
         }
         return new AgentPool(agents);
+    }
+
+    /** Returns the most that the agents can offer once all are healthy. One that is down has its configured limit, or none. */
+    AgentPool getMaximumPool() {
+        return new AgentPool(config.agents().stream()
+                .map(node -> {
+                    NodeHealth.AgentDetails details = getHealth(node).agent();
+                    Capacity capacity = details != null
+                            ? details.capacity()
+                            : new Capacity(Objects.requireNonNullElse(node.maxHosts(), Integer.MAX_VALUE), 1);
+                    return new AgentPool.Agent(node.name(), node.address(), 1, capacity, Capacity.ZERO);
+                })
+                .toList());
     }
 
     List<NodeStatus> listNodes() {

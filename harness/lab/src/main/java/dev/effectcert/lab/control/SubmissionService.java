@@ -5,7 +5,6 @@ import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.Submission;
-import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
@@ -122,12 +121,8 @@ public final class SubmissionService {
         return Profiles.load(name);
     }
 
-    /** While an agent is down the lab's capacity is unknown, so the run is accepted. */
     private void checkCapacity(RunSpec spec) {
-        AgentPool pool = lab.nodes().getAgentPool();
-        if (pool.agents().size() == lab.config().agents().size()) {
-            Optional<String> shortage = pool.describeShortage(spec);
-            checks.require(shortage.isEmpty(), "profile", shortage.orElse(""));
-        }
+        Optional<String> shortage = lab.nodes().getMaximumPool().describeShortage(spec);
+        checks.require(shortage.isEmpty(), "profile", shortage.orElse(""));
     }
 }

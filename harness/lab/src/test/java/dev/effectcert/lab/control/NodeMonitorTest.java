@@ -50,6 +50,10 @@ class NodeMonitorTest extends RegistryFixture {
                     .filteredOn(node -> node.name().equals("cells"))
                     .extracting(NodeStatus::used)
                     .containsExactly(new Capacity(0, 1));
+            assertThat(monitor.getMaximumPool().agents())
+                    .as("while the agent is down")
+                    .extracting(agent -> agent.total().hosts())
+                    .containsExactly(0);
         }
     }
 }

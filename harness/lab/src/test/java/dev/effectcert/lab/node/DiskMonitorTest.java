@@ -3,9 +3,11 @@ package dev.effectcert.lab.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.Closeable;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -17,7 +19,9 @@ class DiskMonitorTest {
     @Test
     void shouldReportAWriteThatHangs(@TempDir Path directory) throws IOException {
         Path probe = directory.resolve("disk-probe");
-        try (DiskMonitor monitor = new DiskMonitor(directory, Duration.ofSeconds(1), _ -> {})) {
+        try (DiskMonitor monitor = new DiskMonitor(directory, Duration.ofSeconds(1), _ -> {});
+                // After a failure, this unblocks the probe that the monitor waits for.
+                Closeable _ = () -> new RandomAccessFile(probe.toFile(), "rw").close()) {
             // Opening a FIFO for writing blocks until it has a reader.
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> new ProcessBuilder("mkfifo", probe.toString())
