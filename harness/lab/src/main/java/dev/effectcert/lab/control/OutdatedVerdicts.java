@@ -1,6 +1,5 @@
 package dev.effectcert.lab.control;
 
-import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.util.Optional;
 
@@ -19,11 +18,15 @@ final class OutdatedVerdicts {
                                     current.outcome().getCode(),
                                     current.certifying() ? "" : ", not certifying"));
         }
-        // Older evidence can lack what today's rules require for a pass or a certificate. It can still prove a failure.
-        boolean mayLackEvidence = published.rulesVersion() == current.rulesVersion()
-                && !published.harnessVersion().equals(harnessVersion)
-                && (published.outcome() == Outcome.BLOCKED
-                        || (published.outcome() == Outcome.PASS && !published.certifying()));
+        // Older evidence can lack the records and experiments that a pass or a certificate requires today. It can still
+        // prove a failure.
+        boolean hasCurrentRules = published.rulesVersion() == current.rulesVersion();
+        boolean mayLackEvidence = !published.harnessVersion().equals(harnessVersion)
+                && switch (published.outcome()) {
+                    case PASS -> hasCurrentRules || published.certifying();
+                    case BLOCKED -> hasCurrentRules;
+                    case FAIL, RUNNER_BLOCKED -> false;
+                };
         return mayLackEvidence
                 ? Optional.of("Harness %s recorded the evidence, and harness %s judged it after an upgrade of the lab."
                         .formatted(published.harnessVersion(), harnessVersion))

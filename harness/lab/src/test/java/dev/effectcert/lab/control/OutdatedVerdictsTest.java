@@ -14,7 +14,10 @@ class OutdatedVerdictsTest {
     @CsvSource({
         "old, 1, pass true, fail true, gives fail",
         "old, 1, pass true, pass false, not certifying",
-        "old, 1, pass true, pass true,",
+        "old, 1, pass true, pass true, Harness old recorded",
+        "old, 2, pass true, pass true, Harness old recorded",
+        "old, 1, pass false, pass false,",
+        "new, 2, pass true, pass true,",
         "old, 2, blocked true, blocked true, Harness old recorded",
         "old, 2, pass false, pass false, Harness old recorded",
         "old, 2, fail true, fail true,",
