@@ -1,0 +1,26 @@
+# One build's disk, memory or busy loops ended other teams' runs (J53, D45, D25)
+
+**Found by** reading the manual, and then shown by a developer on a lab with two teams and two cores.
+
+**Cause.** The limits apply to each run, and their sum may exceed the machine. With 256 cells, the default `memoryMib` alone is above 128 GiB. Nothing limited processor time.
+
+**Fix.** While an agent has several runs, `SharedResources` stops only the one that exhausts the machine. That run is `runner_blocked`, because it has kept its limits.
+
+| The other team's build | The neighbour, before | Change | The neighbour, after |
+|---|---|---|---|
+| Writes 100 MB/s to a disk of 1,200 MiB | `runner_blocked` | Below 256 MiB, the run with the most data is stopped and its data deleted. The others continue if 32 MiB were still free, so that none of their writes can have failed | Its own verdict |
+| Allocates 1,100 MiB of that disk with `fallocate` | Not run | The same | Its own verdict, since tmpfs allocates gradually |
+| Leaks memory | Not run: the kernel kills the largest process of any run | Below 512 MiB, the run with the most memory is stopped | Tested with real sandboxes and an injected measurement |
+| 32 busy processes in one session | `pass`, since the kernel grouped them | | |
+| 32 busy processes in 32 sessions, as hosts would be | `runner_blocked`: the agent did not answer for 20 s | Above two threads a processor that never sleep, `BusyThreadLimiter` moves those to half of the processors. After 10 s their run is stopped | `pass`, with a stall of 12 s while both started |
+
+**What failed.** The affinity alone kept the agent responsive, but the neighbour saw 47 stalls of up to 6.3 s and was still `runner_blocked`. It stays, because it lets the agent accept a second run.
+
+Rejected by reasoning: control groups need root or delegation. `RLIMIT_FSIZE` would refuse [sparse files](bug-sparse-file-limit.md). A low priority feeds itself, since a starved
+thread never gets to sleep. Counting runnable threads would also stop a correct engine under its load.
+
+**Still open.** One `fallocate` can fill an ext4 or XFS disk at once, which ends every run there (`knownIssueAllocationOfTheWholeDiskEndsOtherRuns`). Disk bandwidth is unlimited. Memory in
+unmapped memory files and kernel buffers is charged to no run.
+
+**Tests.** `SharedResourcesTest`, `SandboxTest.shouldKeepManyBusyThreadsOnHalfOfTheProcessors`. **Cost:** while the machine has over two runnable threads a processor, each run's threads are read every 2 s.
+An engine that busy-polls on that many threads finishes only with an agent to itself. None of this was run with 200 hosts.
