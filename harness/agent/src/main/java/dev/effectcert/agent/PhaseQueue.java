@@ -90,6 +90,7 @@ final class PhaseQueue {
                 nowNs,
                 runner.getCounts(),
                 quiet,
+                gateway.isQuietDelayed(),
                 Duration.ofMillis(gateway.getCounters().storageDelayMs()),
                 failure);
     }

@@ -195,7 +195,8 @@ final class PhaseDriver {
         Duration harmlessDelay = plan.getProfile().windows().canaryLapse().dividedBy(2);
         isQuietDisturbed |= measureSince(lastPollNs).compareTo(harmlessDelay) > 0
                 || progress.stream()
-                        .anyMatch(agent -> agent.witnessUnavailable().compareTo(harmlessDelay) > 0);
+                        .anyMatch(agent -> agent.quietDelayed()
+                                || agent.witnessUnavailable().compareTo(harmlessDelay) > 0);
         lastPollNs = System.nanoTime();
         for (int index = 0; index < progress.size(); index++) {
             Progress agent = progress.get(index);

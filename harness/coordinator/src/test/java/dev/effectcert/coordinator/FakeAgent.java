@@ -21,6 +21,7 @@ class FakeAgent implements AgentClient {
     final List<Phase> enteredPhases = new ArrayList<>();
     final Set<Integer> droppedAgents = new TreeSet<>();
     boolean isQuiet = true;
+    boolean isQuietDelayed;
     boolean isPrepared;
     boolean isConfirmed;
     boolean hasHeldAttempt;
@@ -84,6 +85,7 @@ class FakeAgent implements AgentClient {
                 42,
                 new Progress.Counts(4, 100, 0, 0, 0),
                 quietAccrued,
+                isQuietDelayed,
                 witnessUnavailable,
                 failure);
     }

@@ -287,6 +287,15 @@ class PhaseDriverTest {
     }
 
     @Test
+    void shouldDropCellAgentWhoseDiskHangsUntilTheDrainDeadline() throws Exception {
+        isSecondCellAgent = true;
+        second.isQuiet = false;
+        second.isQuietDelayed = true;
+
+        assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
+    }
+
+    @Test
     void shouldDropCellAgentWhosePauseOutlastsTheDrainDeadline() throws Exception {
         isSecondCellAgent = true;
         second = new FakeAgent(1) {

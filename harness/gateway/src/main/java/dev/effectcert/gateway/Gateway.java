@@ -34,6 +34,9 @@ public interface Gateway extends DeploymentGateway {
      */
     Duration getAccruedQuiet();
 
+    /** Returns whether a stall has been deducted from the quiet of this quiet phase. */
+    boolean isQuietDelayed();
+
     /**
      * Drains the sockets and stores every record. Idempotent.
      *

@@ -173,6 +173,11 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
+    public boolean isQuietDelayed() {
+        return sequencer.isQuietDelayed();
+    }
+
+    @Override
     public boolean isSealPrepared() {
         return sequencer.isSealPrepared();
     }

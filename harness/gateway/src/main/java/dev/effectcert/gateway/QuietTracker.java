@@ -38,6 +38,8 @@ final class QuietTracker {
     /** A host by index, a service by name or a fault by id, within its deployment. */
     private record Subject(int cell, Object key) {}
 
+    private static final Set<Phase> IDLE_PHASES = Set.of(Phase.SCENARIOS, Phase.HEALING, Phase.QUIET);
+
     private final long canaryLapseNs;
     private final ServiceHangDetector services;
     // Quiet accrues only while both are empty, apart from the entries of stopped cells.
@@ -54,6 +56,10 @@ final class QuietTracker {
     private long deductedUntilNs;
 
     private long lastMainFaultNs;
+    /** Lies in the future during a phase that gives the main deployment work. */
+    private long mainIdleStartNs = Long.MAX_VALUE;
+
+    private boolean isQuietDelayed;
     private long lastCanaryNs;
 
     QuietTracker(Duration canaryLapse) {
@@ -80,8 +86,15 @@ final class QuietTracker {
             lastMainFaultNs = timeNs;
         }
         switch (event) {
-            case Attempt _ -> {}
-            case CanaryPlanted _ -> lastCanaryNs = timeNs;
+            case Attempt attempt -> {
+                if (cell == Tenant.MAIN_DEPLOYMENT && attempt.sender().isEngineHost()) {
+                    mainIdleStartNs = Math.max(mainIdleStartNs, timeNs);
+                }
+            }
+            case CanaryPlanted _ -> {
+                lastCanaryNs = timeNs;
+                services.addIdlePeriod(mainIdleStartNs, timeNs);
+            }
             case DiskStalled stall -> deductStall(stall.durationNs(), timeNs);
             case RequestsProfiled profile -> services.addProfile(profile);
             // In a cell, an experiment can leave a request without a reply for ever.
@@ -99,10 +112,18 @@ final class QuietTracker {
             case FaultSkipped skipped -> activeFaults.remove(new Subject(cell, skipped.fault()));
             case CellStopped _ -> stoppedCells.add(cell);
             case ExperimentStarted started when started.experiment().hasClockJump() -> jumpedCells.add(cell);
-            case PhaseStarted started -> isQuietPhase = started.phase() == Phase.QUIET;
+            case PhaseStarted started -> {
+                isQuietPhase = started.phase() == Phase.QUIET;
+                isQuietDelayed = false;
+                mainIdleStartNs = IDLE_PHASES.contains(started.phase()) ? timeNs : Long.MAX_VALUE;
+            }
             case DrainDeadlinePassed _ -> isPastDrainDeadline = true;
             default -> {}
         }
+    }
+
+    boolean isQuietDelayed() {
+        return isQuietPhase && isQuietDelayed;
     }
 
     long getQuietStartNs() {
@@ -133,11 +154,12 @@ final class QuietTracker {
 
     private void observeWait(ServiceDelayed delay, long timeNs) {
         if (isQuietPhase) {
-            if (services.isHang(delay)) {
+            if (services.classifyWait(delay, timeNs)) {
                 deductStall(delay.longestWaitNs(), timeNs);
             }
-        } else if (activeFaults.stream().noneMatch(fault -> fault.cell() == Tenant.MAIN_DEPLOYMENT)) {
-            services.addEarlierWait(delay, timeNs - lastMainFaultNs);
+        } else {
+            boolean hasFault = activeFaults.stream().anyMatch(fault -> fault.cell() == Tenant.MAIN_DEPLOYMENT);
+            services.addEarlierWait(delay, hasFault ? 0 : timeNs - lastMainFaultNs, timeNs);
         }
     }
 
@@ -145,6 +167,7 @@ final class QuietTracker {
     private void deductStall(long durationNs, long endNs) {
         quietStartNs += Math.min(durationNs, endNs - deductedUntilNs);
         deductedUntilNs = endNs;
+        isQuietDelayed = true;
     }
 
     private boolean areAllStopped(Set<Subject> subjects) {

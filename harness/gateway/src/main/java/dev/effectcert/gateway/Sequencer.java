@@ -129,6 +129,10 @@ final class Sequencer {
         return isObserving() ? quiet.getAccruedNs(getTimeNs()) : quietWindowNs;
     }
 
+    synchronized boolean isQuietDelayed() {
+        return quiet.isQuietDelayed();
+    }
+
     synchronized boolean isObserving() {
         return state == State.OPEN || state == State.PREPARED;
     }

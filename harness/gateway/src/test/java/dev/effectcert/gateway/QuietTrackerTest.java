@@ -118,6 +118,7 @@ class QuietTrackerTest {
         tracker.observeEvent(new DiskStalled(400), 600);
 
         assertThat(tracker.getAccruedNs(700)).isEqualTo(690 - 400);
+        assertThat(tracker.isQuietDelayed()).isTrue();
     }
 
     /** The shape "poll" was prompt for the held owner, but has waited on an idle host. */
@@ -135,6 +136,30 @@ class QuietTrackerTest {
         assertThatThrownBy(() -> assertThat(accruedNs).isEqualTo(200))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("1200");
+    }
+
+    @Test
+    void shouldFindAHangAfterAnEarlierStallOfTheService() {
+        tracker.observeEvent(new PhaseStarted(Phase.SCENARIOS), 20);
+        tracker.observeEvent(new RequestsProfiled(HOST, 0, List.of("commit"), List.of()), 30);
+        tracker.observeEvent(new ServiceDelayed(HOST, "commit", 100, 1000), 1500);
+        tracker.observeEvent(CANARY, 4000);
+        tracker.observeEvent(new PhaseStarted(Phase.QUIET), 4000);
+
+        tracker.observeEvent(new ServiceDelayed(HOST, "commit", 100, 1000), 5000);
+
+        assertThat(tracker.getQuietStartNs()).isEqualTo(5000);
+    }
+
+    @Test
+    void shouldDeductOnlyTheFirstWaitOfALongPollThatBeginsInTheQuietPhase() {
+        ServiceDelayed wait = new ServiceDelayed(HOST, "commit", 100, 1000);
+        assertThat(measureQuietDuringWait(wait)).isEqualTo(200);
+        tracker.observeEvent(CANARY, 3600);
+
+        tracker.observeEvent(wait, 4300);
+
+        assertThat(tracker.getAccruedNs(4300)).isEqualTo(1300);
     }
 
     private long measureQuietDuringWait(Event wait) {

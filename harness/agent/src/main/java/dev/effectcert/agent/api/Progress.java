@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param phaseDone for {@link Phase#QUIET}, whether the quiet window has accrued, which a new attempt reverts
  * @param phaseElapsed the time in {@code phase}, without that between a coordinator and its successor
  * @param agentNs the agent's clock, to be returned in the next poll's marker
+ * @param quietDelayed whether a stall has been deducted from {@code quietAccrued}
  * @param witnessUnavailable how long the oldest record has waited for a majority
  * @param failure the first failure, after which the agent runs no phase but can still seal
  */
@@ -23,6 +24,7 @@ public record Progress(
         long agentNs,
         Counts counts,
         Duration quietAccrued,
+        boolean quietDelayed,
         Duration witnessUnavailable,
         @Nullable Failure failure) {
 

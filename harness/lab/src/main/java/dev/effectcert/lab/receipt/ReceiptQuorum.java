@@ -15,7 +15,6 @@ import java.util.function.Supplier;
  * @param memberStartTimes when the process of each registry member that responds was started
  */
 public record ReceiptQuorum(List<Address> coordinators, Supplier<List<Instant>> memberStartTimes) {
-    private static final int MEMBER_MAJORITY = 2;
 
     public void checkNodes(Set<Address> confirmedNodes, Instant queuedAt) throws IOException {
         List<Address> missing = coordinators.stream()
@@ -24,9 +23,8 @@ public record ReceiptQuorum(List<Address> coordinators, Supplier<List<Instant>> 
         if (Collections.disjoint(confirmedNodes, coordinators)) {
             throw new IOException("a run needs receipts on a coordinator, but these stored none: " + missing);
         }
-        // A restore stops a member. Of two that have run since the submission, one holds each of the run's writes.
-        if (!missing.isEmpty()
-                && memberStartTimes.get().stream().filter(queuedAt::isAfter).count() < MEMBER_MAJORITY) {
+        // A restore of the shard stops every member.
+        if (!missing.isEmpty() && memberStartTimes.get().stream().noneMatch(queuedAt::isAfter)) {
             throw new IOException(
                     "a run that is older than the first shard's last restart needs receipts on every coordinator; start these, or remove them from the config: "
                             + missing);

@@ -44,13 +44,13 @@ class ReceiptQuorumTest {
     }
 
     @Test
-    void shouldRuleOutARestoreOnlyIfTwoMembersAreOlderThanTheRun() {
+    void shouldRuleOutARestoreOnlyIfAMemberIsOlderThanTheRun() {
         List<Address> coordinators = List.of(Address.ofLoopback(1), Address.ofLoopback(2));
         Set<Address> survivor = Set.of(coordinators.getLast());
 
-        assertThat(isAccepted(coordinators, survivor, 0, 0)).isTrue();
-        assertThat(isAccepted(coordinators, survivor, 0, 0, 200)).isTrue();
-        assertThat(isAccepted(coordinators, survivor, 0, 200, 200)).isFalse();
+        assertThat(isAccepted(coordinators, survivor, 0, 200)).isTrue();
+        assertThat(isAccepted(coordinators, survivor, 0, 200, 200)).isTrue();
+        assertThat(isAccepted(coordinators, survivor, 200, 200)).isFalse();
     }
 
     private static boolean isAccepted(List<Address> coordinators, Set<Address> nodes, int... memberStartSeconds) {
