@@ -53,11 +53,10 @@ class CertificationTest {
     @Test
     void shouldExitWithOneAndNameTheReasonOfAFailure() throws Exception {
         CommandProcess run = runCommand(
-                directory,
-                "run --fail-fast --profile quick --seed 2 --output out --engine reference:read-then-write-claim",
-                1);
+                directory, "run --profile quick --seed 2 --output out --engine reference:read-then-write-claim", 1);
 
         assertThat(run.readStdout()).startsWith("fail: exactly-once").contains(Reason.REPEATED_EFFECT.getCode());
+        GroundTruthComparison.assertMatchesGroundTruth(directory.resolve("out"));
         runCommand(directory, "verify out", 0);
     }
 

@@ -8,9 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 
 /** One invocation of {@code ./effectcert} in {@code directory}. Closing it kills the process. */
 final class CommandProcess implements AutoCloseable {
@@ -103,11 +108,28 @@ final class CommandProcess implements AutoCloseable {
                 .orElseThrow();
     }
 
+    /** Scans /proc once. {@link Process#descendants} rescans it for as long as the machine's number of processes grows. */
+    List<ProcessHandle> listDescendants() {
+        if (!process.isAlive()) {
+            return List.of();
+        }
+        Map<Optional<ProcessHandle>, List<ProcessHandle>> childrenByParent;
+        try (Stream<Path> entries = Uncheck.apply(Files::list, Path.of("/proc"))) {
+            childrenByParent = entries.map(entry -> entry.getFileName().toString())
+                    .filter(name -> Character.isDigit(name.charAt(0)))
+                    .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+                    .collect(Collectors.groupingBy(ProcessHandle::parent));
+        }
+        List<ProcessHandle> tree = new ArrayList<>(List.of(getHandle()));
+        for (int index = 0; index < tree.size(); index++) {
+            tree.addAll(childrenByParent.getOrDefault(Optional.of(tree.get(index)), List.of()));
+        }
+        return tree.subList(1, tree.size());
+    }
+
     @Override
     public void close() {
-        // An exited process has none, and the JDK rescans /proc for as long as the number of processes grows.
-        List<ProcessHandle> descendants =
-                process.isAlive() ? process.descendants().toList() : List.of();
+        List<ProcessHandle> descendants = listDescendants();
         process.destroyForcibly().onExit().join();
         awaitTermination(descendants);
     }

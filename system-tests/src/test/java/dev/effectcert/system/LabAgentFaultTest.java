@@ -50,7 +50,7 @@ class LabAgentFaultTest {
 
     private static void crashAgent(LabFixture lab, String runId) throws IOException {
         lab.awaitStage(runId, "controls");
-        assertThat(lab.getNode(LabFixture.AGENT).getHandle().descendants()).hasSizeGreaterThan(8);
+        assertThat(lab.getNode(LabFixture.AGENT).listDescendants()).hasSizeGreaterThan(8);
         lab.killNode(LabFixture.AGENT);
         lab.startNode(LabFixture.AGENT);
     }

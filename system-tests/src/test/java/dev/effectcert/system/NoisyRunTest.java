@@ -20,29 +20,39 @@ class NoisyRunTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"effectively-once-rare-rerun, PASS", "effectively-once, FAIL"})
-    void shouldGiveNoWrongOutcomeWithSlowHealthChecksALongPollAndAPausedAgent(String variant, Outcome wrongOutcome)
-            throws Exception {
+    @CsvSource({"effectively-once-rare-rerun, FAIL", "effectively-once, PASS"})
+    void shouldDecideWithSlowHealthChecksAndALongPoll(String variant, Outcome expected) throws Exception {
+        assertThat(runWithNoise(variant, 0)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"effectively-once-rare-rerun, FAIL", "effectively-once, PASS"})
+    void shouldDecideOrBlameTheLabIfTheAgentIsAlsoPaused(String variant, Outcome expected) throws Exception {
+        assertThat(runWithNoise(variant, 4)).isIn(expected, Outcome.RUNNER_BLOCKED);
+        assertThat(new RunEvidence(directory.resolve("out")).listEvents(AgentStalled.class, _ -> true))
+                .isNotEmpty();
+    }
+
+    private Outcome runWithNoise(String variant, int pauseCount) throws Exception {
         try (CommandProcess copy =
                 startScript("copy-variant " + variant + " engine VARIANT_HEALTH_DELAY_MS=300 VARIANT_LONG_POLL=true")) {
             copy.assertExitCode(0);
         }
-        try (CommandProcess run =
-                startScript("run-with-pauses agent-0 4 1 0.3 --profile quick --seed 1 --output out --engine engine")) {
+        try (CommandProcess run = startScript("run-with-pauses agent-0 " + pauseCount
+                + " 1 0.3 --profile quick --seed 1 --output out --engine engine")) {
             run.getHandle().onExit().get(5, TimeUnit.MINUTES);
         }
 
         Path output = directory.resolve("out");
-        RunEvidence evidence = new RunEvidence(output);
-        assertThat(evidence.listEvents(AgentStalled.class, _ -> true)).isNotEmpty();
-        assertThat(evidence.readCells()
+        assertThat(new RunEvidence(output)
+                        .readCells()
                         .getFirst()
                         .listEvents(
                                 RequestsProfiled.class,
                                 profile -> profile.waitingShapes().contains("AWAITCANCELLATION")))
                 .isNotEmpty();
-        assertThat(CommandProcess.readVerdict(output).outcome()).isNotEqualTo(wrongOutcome);
         GroundTruthComparison.assertMatchesGroundTruth(output);
+        return CommandProcess.readVerdict(output).outcome();
     }
 
     private CommandProcess startScript(String commandLine) throws IOException {

@@ -20,7 +20,7 @@ class ProcessCleanupTest {
         List<ProcessHandle> descendants = new ArrayList<>();
         try (CommandProcess run = startCommand(directory, "run --engine reference --profile quick --output out")) {
             run.awaitStage("controls");
-            run.getHandle().descendants().forEach(descendants::add);
+            descendants.addAll(run.listDescendants());
             ProcessHandle agent = run.findNode("agent-0");
             List<ProcessHandle> engineProcesses = agent.children()
                     .filter(child -> child.info().command().orElse("").endsWith("/java"))

@@ -85,10 +85,7 @@ class LeaseSimulationTest {
 
     @Test
     void shouldPassNearlyAllRepeatsOfCorrectEnginesWithoutNoise() {
-        List<Outcome> outcomes = histories.stream()
-                .filter(history -> !history.hasViolation() && history.hasRepeat() && !history.hasNoise())
-                .map(JudgedHistory::getOutcome)
-                .toList();
+        List<Outcome> outcomes = listOutcomesWithoutNoise();
         assertThat(outcomes).hasSizeGreaterThan(histories.size() / 40);
         assertShareAtMost(outcomes, outcome -> outcome != Outcome.PASS, 0.006);
     }
@@ -107,6 +104,10 @@ class LeaseSimulationTest {
     @DisabledIfSystemProperty(named = "simulation.count", matches = ".*")
     @DisabledIfSystemProperty(named = "simulation.firstSeed", matches = ".*")
     void shouldDoNoWorseOnTheDefaultSeeds() {
+        List<Outcome> noiseFreeOutcomes = listOutcomesWithoutNoise();
+        assertThat(100 * Collections.frequency(noiseFreeOutcomes, Outcome.PASS))
+                .isGreaterThan(99 * noiseFreeOutcomes.size());
+
         List<Outcome> outcomes = listOutcomesBesideAFault();
 
         assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(456);
@@ -124,6 +125,13 @@ class LeaseSimulationTest {
                         .isZero())
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("passing violations");
+    }
+
+    private static List<Outcome> listOutcomesWithoutNoise() {
+        return histories.stream()
+                .filter(history -> !history.hasViolation() && history.hasRepeat() && !history.hasNoise())
+                .map(JudgedHistory::getOutcome)
+                .toList();
     }
 
     private static List<Outcome> listOutcomesBesideAFault() {
