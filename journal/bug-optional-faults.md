@@ -20,6 +20,9 @@
 
 `EnumeratorTest.shouldRequireSequenceWhosePointsEveryCorrectEngineReaches` and `shouldRequireFaultsAtFramedMessagesThatDoNotNameTheWorkflow` cover the last rows.
 
+The first rule required too much, and a tester showed two correct engines that it always blocked. One keeps its lease over peer links during a partition, and one recovers 8 s before it is ready.
+Those sequences are optional again: `shouldNotRequireSequenceThatNeedsASuccessorAfterAPartitionOrAReadyHost`.
+
 **Cost.** One more attempt for each optional experiment whose point is missed.
 
 **Open.** `EnumeratorTest.knownIssuePassDoesNotNeedEveryFault` shows the first three.

@@ -70,20 +70,16 @@ final class FaultSequences {
             // After a minute of failures, the next retry may come later than the experiment ends.
             return first.release() != Release.LAST_RETRY;
         }
-        if (first.point().equals(Point.SUBMISSION)) {
-            return faults.size() == 2;
-        }
-        // The workflow may be abandoned. After any other point than a held gate, the engine may already be past the
-        // next one.
-        if (manifest.guarantee() == Guarantee.AT_MOST_ONCE || !first.point().equals(FIRST_GATE)) {
+        // A host may restart after any fault, and pass a third point before it is ready.
+        if (faults.size() > 2) {
             return false;
         }
-        if (faults.get(1).action() == ActionKind.HOLD_STEP) {
-            // A draining host may run the next step itself, and cannot be under a second fault.
-            return first.action() != ActionKind.STOP_HOST;
-        }
         // A partition or a reset need not bring a successor, as when the lease is renewed over another link.
-        return faults.size() == 2 && first.action() == ActionKind.PAUSE_HOST;
+        boolean leadsToNextExecution = switch (first.action()) {
+            case PAUSE_HOST, CRASH_HOST, CRASH_ALL_HOSTS, HOLD_STEP -> manifest.guarantee() != Guarantee.AT_MOST_ONCE;
+            default -> false;
+        };
+        return first.point().equals(Point.SUBMISSION) || (first.point().equals(FIRST_GATE) && leadsToNextExecution);
     }
 
     private static WorkflowShape chooseShape(Point lastPoint) {

@@ -239,12 +239,25 @@ class EnumeratorTest {
                 "after completion, crash the services for longer than a lease; then at once, dispatch",
                 "answer 503 until the retries run out; then at once, stop the host",
                 "before the submission, crash every host; then at the gate of step 0, keep the step's body running",
-                "at the gate of step 0, pause the host until a successor is at its gate; then at an attempt of step 0",
-                "drop the host's next request of each shape; then at the gate of step 1, keep the step's body running"
+                "at the gate of step 0, pause the host until a successor is at its gate; then at an attempt of step 0"
             })
     void shouldRequireSequenceWhosePointsEveryCorrectEngineReaches(String description) {
         assertThat(Enumerator.listRequired(MANIFEST, TRACE))
                 .anyMatch(experiment -> experiment.describeExperiment().contains(description));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "partition the host until a successor is at its gate; then at the gate of step 0, keep",
+                "at the gate of step 0, crash the host; then at the gate of step 1, keep"
+            })
+    void shouldNotRequireSequenceThatNeedsASuccessorAfterAPartitionOrAReadyHost(String description) {
+        Predicate<Experiment> matches =
+                experiment -> experiment.describeExperiment().contains(description);
+
+        assertThat(Enumerator.listOptional(MANIFEST, TRACE, 1, 0)).anyMatch(matches);
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE)).noneMatch(matches);
     }
 
     /** A run can pass although such a fault never reached its point, or had no shifted clock. */
