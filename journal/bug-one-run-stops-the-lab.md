@@ -34,6 +34,6 @@ that fit one by one can still exhaust it together. The counters' document has fo
 Counting bounded the crashes, but one run could still cause three with the provisional judge and three with the final one. Both grow while they read records, so `HeapLimitedEvidence` checks the heap there. Above 90% it
 collects, and if over 85% is live it ends the judgment with an error. The provisional judge is freed, and the final one is abandoned after three attempts, in the same process.
 
-A Python engine that sent 227 MiB of attempts in its cells, to a coordinator with 160 MiB, now ends no process, and is `runner_blocked`. The test is `HeapLimitedEvidenceTest`.
+A Python engine that sent 227 MiB of attempts in its cells, to a coordinator with 160 MiB, ended four processes without the check. It now ends none, and is `runner_blocked`. The test is `HeapLimitedEvidenceTest`.
 
 The cost is that a judgment which needs the last 15% of the heap may be abandoned. Memory that is allocated after the reading, or by the report, is still bounded only by the counters.
