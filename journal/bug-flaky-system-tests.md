@@ -1,0 +1,22 @@
+# Tests that could fail by chance (J57, J58, J59, L14)
+
+**Found by** a reading of [the journal](ci-time.md), whose causes were inferred.
+
+## A slow kill (J58)
+
+**How it showed.** A coordinator's restart took about 80 s, twice.
+
+**Cause.** `Process.descendants` scans /proc again until the machine's number of processes stops growing. On 3 cores it took 37 ms, and up to 2,622 ms while 2,500 processes were
+started. A single scan at the same time took up to 464 ms. That confirms the mechanism, not the 80 s. The earlier fix skipped only exited processes, so killing a live node still waited for it.
+
+**Fix.** `CommandProcess.listDescendants` scans once. `DaemonLab` still uses the JDK's listing, but not before a kill.
+
+**Test.** `ProcessCleanupTest` and `LabAgentFaultTest` use it. No test measures its time.
+
+## The others
+
+| Row | State |
+|---|---|
+| J57 | Gone, by reading. Spare scenarios no longer exist, a scenario's hosts share one cell on one agent, and no test runs an adapter on two agents |
+| J59 | Not reproduced, so the cause is still inferred. Each tested command still gets its own session. The unit test failed only under an injector that CI does not have |
+| L14 | [One cause is fixed](bug-first-election-on-slow-disks.md). As a non-root user on 2 cores that a CI run shared, the first 7 cases of `RegistryFaultTest` passed in under 7 minutes, and I stopped there. The whole suite has not run that way |
