@@ -41,3 +41,13 @@ The last two do not fail: a correct engine whose host-wide session ended, or tha
 
 **Found by** an independent tester: node-postgres with a `query_timeout` of 2 s and an `ackTimeout` of 5 s was `blocked`. A host's close counted only from half of the longest declared timeout into the hold.
 `ConnectionClosedByHost` now has the age of its latest request, and counts if that request and the close are both in the hold. The wait of an unanswered request did not work: the proxy reads a reply that a partition then holds. Test: `shouldExplainARepeatByADriversShortTimeoutOfAHeldRequest`.
+
+## Regressions of those fixes
+
+A second tester found three, each now with a case in `ExperimentLossesTest`.
+
+| Symptom | Fix |
+|---|---|
+| A pooled connection that timed out after the lock's session was taken for a reopened stream, which blocked a correct engine | A reopening has the same shape, and opens after the close |
+| A session that timed out behind a held reply was no loss | A message's hold can cause a close too |
+| The short timeout of a poll connection excused a repeat | The host's close lists the workflows that the connection owned, and proves a loss only for those |

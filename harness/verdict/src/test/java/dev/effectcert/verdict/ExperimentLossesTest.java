@@ -381,12 +381,16 @@ class ExperimentLossesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"300, EXPLAINED_REPEAT", "5000, UNDETERMINED_REPEAT"})
-    void shouldExplainARepeatByADriversShortTimeoutOfAHeldRequest(long requestAgeMs, Reason expected) {
-        scriptStepOfConnection()
-                .holdAtGate(A, "first", 5, 3500)
+    @CsvSource({"300, 0, EXPLAINED_REPEAT", "300, 1, UNDETERMINED_REPEAT", "5000, 0, UNDETERMINED_REPEAT"})
+    void shouldExplainARepeatByADriversShortTimeoutOfAHeldRequest(
+            long requestAgeMs, int workflowOffset, Reason expected) {
+        StepScript script = scriptStepOfConnection();
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index() + workflowOffset;
+
+        script.holdAtGate(A, "first", 5, 3500)
                 .partitionHost(A, Partition.Target.SERVICES, 20, 3000)
-                .addEvent(400, new ConnectionClosedByHost(A, 9_000_000_000L, requestAgeMs * 1_000_000))
+                .addEvent(
+                        400, new ConnectionClosedByHost(A, 9_000_000_000L, requestAgeMs * 1_000_000, List.of(workflow)))
                 .sendEffect(B, "second", 2100)
                 .sendEffect(A, "first", 3600)
                 .assertRepeat(expected);
@@ -400,6 +404,23 @@ class ExperimentLossesTest {
                 .addEvent(3000, new MessageHeld(A, "probe", true, false, 0, true, (3000 - holdStartMs) * 1_000_000, 0L))
                 .sendEffect(B, "second", successorMs)
                 .sendEffect(A, "first", 3600)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldNotTakeALaterCloseOfAPooledConnectionForAReopening() {
+        scriptConnectionOwnership()
+                .closeSession(A, "lock", 0, 1000, true)
+                .closeSession(A, "insert", -50, 1170, true)
+                .assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1800, EXPLAINED_REPEAT", "310, UNDETERMINED_REPEAT"})
+    void shouldExplainARepeatByASessionThatTimesOutBehindAHeldReply(long closeMs, Reason expected) {
+        scriptConnectionOwnership()
+                .addEvent(2105, new MessageHeld(A, "ping", false, false, 0, false, 1_805_000_000L))
+                .closeSession(A, "ping", 0, closeMs, false)
                 .assertRepeat(expected);
     }
 }

@@ -107,11 +107,15 @@ public sealed interface HostEvent extends Event {
      * The host itself closed a connection to a service or a peer that had been open for {@code ageNs}, and not briefly.
      *
      * @param requestAgeNs the time since the start of its latest request; null if it had none
+     * @param workflows those that it had named, and that no other open connection of the host can own
      */
     record ConnectionClosedByHost(
-            Sender sender, long ageNs, @Nullable Long requestAgeNs) implements HostEvent {
+            Sender sender,
+            long ageNs,
+            @Nullable Long requestAgeNs,
+            @Nullable List<Integer> workflows) implements HostEvent {
         public ConnectionClosedByHost(Sender sender, long ageNs) {
-            this(sender, ageNs, null);
+            this(sender, ageNs, null, null);
         }
     }
 

@@ -180,7 +180,7 @@ final class ConnectionMonitor implements ConnectionObserver {
         }
         switch (cause) {
             case CLIENT -> {
-                host.recordClosureByHost(openedNs, lastRequestNs);
+                host.recordClosureByHost(openedNs, lastRequestNs, this::listOwnedWorkflows);
                 if (isPushing && host.isRecent(lastIncomingNs)) {
                     // The message may have told the host to leave. Nothing proves that, so no workflow is listed.
                     recordOrderlyClosure(List::of);

@@ -9,6 +9,8 @@ import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.LinkObserver;
 import dev.effectcert.proxy.LinkTarget;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,12 +104,12 @@ public final class LinkMonitor implements LinkObserver {
     }
 
     /** A young connection cannot have timed out in a hold, and some hosts open one for each request. */
-    void recordClosureByHost(long openedNs, @Nullable Long lastRequestNs) {
+    void recordClosureByHost(long openedNs, @Nullable Long lastRequestNs, Supplier<List<Integer>> workflows) {
         long nowNs = getTimeNs();
         boolean isYoung = hasConnectionOwnership() ? isRecent(openedNs) : isShortLived(openedNs);
         if (!isStopped && !isYoung) {
             recorder.recordEvent(new ConnectionClosedByHost(
-                    sender, nowNs - openedNs, lastRequestNs == null ? null : nowNs - lastRequestNs));
+                    sender, nowNs - openedNs, lastRequestNs == null ? null : nowNs - lastRequestNs, workflows.get()));
         }
     }
 

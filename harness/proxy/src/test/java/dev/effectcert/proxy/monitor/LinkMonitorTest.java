@@ -240,7 +240,8 @@ class LinkMonitorTest {
     void shouldRecordTheAgeOfTheLatestRequestEvenIfItsReplyReachedTheProxy() {
         new Link(LinkKind.CLAIM).sendRequest(100, "/ping").sendReply(101, "").closeConnection(400, CloseCause.CLIENT);
 
-        assertThat(recorder.events).containsExactly(new ConnectionClosedByHost(HOST, 400_000_000, 300_000_000L));
+        assertThat(recorder.events)
+                .containsExactly(new ConnectionClosedByHost(HOST, 400_000_000, 300_000_000L, List.of()));
     }
 
     @Test
@@ -249,7 +250,8 @@ class LinkMonitorTest {
         new Link(LinkKind.SERVICE).closeConnection(499, CloseCause.CLIENT);
         new Link(LinkKind.SERVICE).closeConnection(3499, CloseCause.CLIENT);
 
-        assertThat(recorder.events).containsExactly(new ConnectionClosedByHost(HOST, MILLISECONDS.toNanos(3000)));
+        assertThat(recorder.events)
+                .containsExactly(new ConnectionClosedByHost(HOST, MILLISECONDS.toNanos(3000), null, List.of()));
     }
 
     @Test

@@ -19,16 +19,20 @@ final class ClosureClassifier {
      * @param minStartNs it concerns no execution that began earlier
      * @param provesLoss tests the index of a workflow. For the other workflows the close leaves doubt
      */
-    record Closure(Recorded<ConnectionClosed> record, long minStartNs, IntPredicate provesLoss) {
-        boolean appearsToOwn(int workflow) {
-            Traffic traffic = record.event().traffic();
-            return traffic != null
-                    && !record.event().requestPending()
-                    && traffic.workflows().contains(workflow);
+    record Closure(Recorded<?> record, long minStartNs, IntPredicate provesLoss) {
+        /** Returns the shape of the latest request, if the service ended an idle connection that seemed to own {@code workflow}. */
+        Optional<String> findOwningShape(int workflow) {
+            return record.event() instanceof ConnectionClosed closed && !closed.requestPending()
+                    ? Optional.ofNullable(closed.traffic())
+                            .filter(traffic -> traffic.workflows().contains(workflow))
+                            .map(Traffic::request)
+                    : Optional.empty();
         }
 
         Kind getDoubtKind() {
-            return record.event().dataUnanswered() ? Kind.UNFRAMED_CLOSED_LINK : Kind.UNATTRIBUTED_CLOSED_LINK;
+            return record.event() instanceof ConnectionClosed closed && closed.dataUnanswered()
+                    ? Kind.UNFRAMED_CLOSED_LINK
+                    : Kind.UNATTRIBUTED_CLOSED_LINK;
         }
     }
 
@@ -95,11 +99,25 @@ final class ClosureClassifier {
             return _ -> false;
         }
         // A session that times out in a hold can own steps that other connections claimed.
+        Sender sender = record.event().sender();
         boolean isCausedByHold = !routineShapes.contains(traffic.request())
-                && streamHolds(record.event().sender(), record.getAgent(), disturbances)
-                        .anyMatch(hold -> hold.period().getLengthNs() >= getLongHoldNs(plan)
-                                && hold.period().containsTime(record.timeNs()));
+                && disturbances
+                        .streamForHost(sender.host(), record.getAgent())
+                        .filter(hold ->
+                                sender.equals(hold.sender()) && hold.period().containsTime(record.timeNs()))
+                        .anyMatch(hold -> canEndSession(hold, record.timeNs()));
         return isCausedByHold ? _ -> true : traffic.workflows()::contains;
+    }
+
+    /** A message's hold can end as soon as a successor begins, so only its length before the close counts. */
+    private boolean canEndSession(Disturbance hold, long closeNs) {
+        return hold.kind().isHeldMessage()
+                ? closeNs - hold.getStartNs() >= plan.getStallThreshold().toNanos()
+                : cutsOffHost(hold) && hold.period().getLengthNs() >= getLongHoldNs(plan);
+    }
+
+    private static boolean cutsOffHost(Disturbance hold) {
+        return hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION;
     }
 
     private boolean isUndisturbed(Recorded<ConnectionClosed> record) {
@@ -113,7 +131,7 @@ final class ClosureClassifier {
     static Stream<Disturbance> streamHolds(Sender sender, int agent, Disturbances disturbances) {
         return disturbances
                 .streamForHost(sender.host(), agent)
-                .filter(hold -> hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
+                .filter(ClosureClassifier::cutsOffHost)
                 .filter(hold -> sender.equals(hold.sender()));
     }
 

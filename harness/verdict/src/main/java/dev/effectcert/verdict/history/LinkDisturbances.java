@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -88,7 +89,7 @@ public final class LinkDisturbances {
     }
 
     /**
-     * Lists the connections of {@code sender} that a service or a peer closed in {@code window}, as they concern an
+     * Lists the connections of {@code sender} that were closed in {@code window}, as they concern an
      * execution of {@code workflow} that began at {@code startNs}. Those that closed together are one disturbance.
      *
      * @param executionCount how often {@code sender} began the step. More connections than that cannot each have owned
@@ -103,21 +104,28 @@ public final class LinkDisturbances {
                 .subMap(window.minNs(), true, Math.max(window.minNs(), window.maxNs() + delayNs), true)
                 .values()
                 .forEach(closures::addAll);
-        boolean isReopened = closures.stream()
-                        .filter(closure -> closure.record().timeNs() >= startNs && closure.appearsToOwn(workflow))
-                        .count()
-                > executionCount;
         NavigableMap<Long, Disturbance> facts = new TreeMap<>();
         NavigableMap<Long, Disturbance> doubts = new TreeMap<>();
         for (Closure closure : closures) {
             if (closure.minStartNs() <= startNs) {
-                boolean isFact = closure.provesLoss().test(workflow) && !(isReopened && closure.appearsToOwn(workflow));
+                boolean isFact = closure.provesLoss().test(workflow)
+                        && countReopenings(closure, closures, workflow) < executionCount;
                 Kind kind = isFact ? Kind.CLOSED_LINK : closure.getDoubtKind();
                 mergeDisturbance(
                         isFact ? facts : doubts, Disturbance.createMeasured(kind, sender, closure.record(), delayNs));
             }
         }
         return Stream.concat(facts.values().stream(), doubts.values().stream()).toList();
+    }
+
+    private static long countReopenings(Closure closure, List<Closure> closures, int workflow) {
+        Optional<String> shape = closure.findOwningShape(workflow);
+        return shape.isEmpty()
+                ? 0
+                : closures.stream()
+                        .filter(later -> later.minStartNs() > closure.record().timeNs()
+                                && later.findOwningShape(workflow).equals(shape))
+                        .count();
     }
 
     /** Returns whether {@link #listClosures} has a proven loss of a host that is held, and so reopens nothing. */
@@ -177,13 +185,17 @@ public final class LinkDisturbances {
 
     private void addClosedConnections(RunLog log, ClosureClassifier classifier) {
         for (Recorded<ConnectionClosed> record : log.listEvents(ConnectionClosed.class)) {
-            classifier.classifyClosure(record).ifPresent(closure -> {
-                closuresBySender
-                        .computeIfAbsent(record.event().sender(), _ -> new TreeMap<>())
-                        .computeIfAbsent(record.timeNs(), _ -> new ArrayList<>())
-                        .add(closure);
-            });
+            classifier
+                    .classifyClosure(record)
+                    .ifPresent(closure -> addClosure(record.event().sender(), closure));
         }
+    }
+
+    private void addClosure(Sender sender, Closure closure) {
+        closuresBySender
+                .computeIfAbsent(sender, _ -> new TreeMap<>())
+                .computeIfAbsent(closure.record().timeNs(), _ -> new ArrayList<>())
+                .add(closure);
     }
 
     /**
@@ -196,11 +208,16 @@ public final class LinkDisturbances {
         for (Recorded<ConnectionClosedByHost> closure : log.listEvents(ConnectionClosedByHost.class)) {
             Sender sender = closure.event().sender();
             long openedNs = closure.timeNs() - closure.event().ageNs();
-            ClosureClassifier.streamHolds(sender, closure.getAgent(), disturbances)
+            List<Disturbance> holds = ClosureClassifier.streamHolds(sender, closure.getAgent(), disturbances)
                     .filter(hold -> openedNs <= hold.getStartNs() && closure.timeNs() <= hold.getEndNs() + stallNs)
-                    .filter(hold -> hasHeldRequest(hold, closure)
-                            || (hold.period().getLengthNs() >= timeoutNs
-                                    && hold.getStartNs() + timeoutNs / 2 <= closure.timeNs()))
+                    .toList();
+            List<Integer> workflows = closure.event().workflows();
+            if (workflows != null && holds.stream().anyMatch(hold -> hasHeldRequest(hold, closure))) {
+                addClosure(sender, new Closure(closure, openedNs, workflows::contains));
+            }
+            holds.stream()
+                    .filter(hold -> hold.period().getLengthNs() >= timeoutNs
+                            && hold.getStartNs() + timeoutNs / 2 <= closure.timeNs())
                     .findFirst()
                     .filter(hold -> !hasProvenClosure(sender, hold.period(), NO_WORKFLOW, hold.getStartNs()))
                     .filter(hold -> usedHolds.add(hold.records()))
