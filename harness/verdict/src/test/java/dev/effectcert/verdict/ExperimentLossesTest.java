@@ -13,6 +13,7 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.Requirement.NO_LOST_EFFECT;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -422,5 +423,22 @@ class ExperimentLossesTest {
                 .addEvent(2105, new MessageHeld(A, "ping", false, false, 0, false, 1_805_000_000L))
                 .closeSession(A, "ping", 0, closeMs, false)
                 .assertRepeat(expected);
+    }
+
+    /** A session for the whole host names no workflow either. */
+    @Test
+    void knownIssueHostsLateCloseOfAnUnrelatedConnectionExcusesARepeat() {
+        Reason reason = scriptStepOfConnection()
+                .holdAtGate(A, "first", 5, 3500)
+                .partitionHost(A, Partition.Target.SERVICES, 20, 3000)
+                .addEvent(1500, new ConnectionClosedByHost(A, 9_000_000_000L, 1_400_000_000L, List.of()))
+                .sendEffect(B, "second", 2100)
+                .sendEffect(A, "first", 3600)
+                .getRepeat()
+                .reason();
+
+        assertThatThrownBy(() -> assertThat(reason).isIn(UNDETERMINED_REPEAT, UNJUSTIFIED_REPEAT))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("EXPLAINED_REPEAT");
     }
 }
