@@ -21,6 +21,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The only class that starts an engine's code. Closing it kills every process that it started. Thread-safe. */
@@ -76,6 +77,10 @@ public final class EngineLauncher implements AutoCloseable {
             throw new CancellationException("the launcher is closed");
         }
         return process;
+    }
+
+    boolean trackStart(BooleanSupplier readinessWait) {
+        return sandbox.trackStart(readinessWait);
     }
 
     void recordPrograms(Incarnation incarnation) {

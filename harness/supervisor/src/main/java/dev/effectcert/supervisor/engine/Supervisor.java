@@ -92,7 +92,8 @@ public abstract class Supervisor implements AutoCloseable {
             if (incarnation == null || incarnation.hasExited()) {
                 incarnation = launchIncarnation(incarnation == null ? 1 : incarnation.getNumber() + 1);
             }
-            if (awaitReadiness(incarnation)) {
+            Incarnation starting = incarnation;
+            if (launcher.trackStart(() -> awaitReadiness(starting))) {
                 launcher.recordPrograms(incarnation);
                 return;
             }

@@ -21,6 +21,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.commons.io.file.PathUtils;
@@ -45,6 +47,7 @@ final class NamespaceSandbox implements Sandbox {
     private final ImageRoots images;
     private final ResourceMonitor monitor;
     private final FutureTask<Boolean> preparation;
+    private final AtomicInteger startingCount = new AtomicInteger();
     private volatile Consumer<RuntimeException> failureHandler = _ -> {};
 
     NamespaceSandbox(
@@ -176,6 +179,20 @@ final class NamespaceSandbox implements Sandbox {
         resources.addSandbox(this);
         monitor.startPolling(limitHandler, failureHandler, resources::checkMemory);
         monitor.startLimiter(new BusyThreadLimiter(namespaces.getInitPid()), () -> resources.stopBusyRun(this));
+    }
+
+    @Override
+    public boolean trackStart(BooleanSupplier readinessWait) {
+        startingCount.incrementAndGet();
+        try {
+            return readinessWait.getAsBoolean();
+        } finally {
+            startingCount.decrementAndGet();
+        }
+    }
+
+    boolean hasStartingProcess() {
+        return startingCount.get() > 0;
     }
 
     ResourceMonitor getMonitor() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,11 @@ public interface Sandbox extends AutoCloseable {
      * @throws dev.effectcert.protocol.InvalidInputException if an image is malformed
      */
     default void awaitPreparation() {}
+
+    /** Runs {@code readinessWait}. Meanwhile busy threads do not end the run, since {@code startTimeout} bounds their work. */
+    default boolean trackStart(BooleanSupplier readinessWait) {
+        return readinessWait.getAsBoolean();
+    }
 
     default TrafficLimits getTrafficLimits() {
         return TrafficLimits.UNLIMITED;

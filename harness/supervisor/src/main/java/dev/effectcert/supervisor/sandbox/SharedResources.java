@@ -50,7 +50,7 @@ final class SharedResources {
 
     /** Even on half of the processors, busy loops delay every thread that the kernel places beside them. */
     synchronized void stopBusyRun(NamespaceSandbox sandbox) {
-        if (sandboxes.size() > 1 && sandboxes.contains(sandbox)) {
+        if (sandboxes.size() > 1 && sandboxes.contains(sandbox) && !sandbox.hasStartingProcess()) {
             sandbox.failRun("this run's threads that never sleep outnumber the processors, which other runs need too");
         }
     }

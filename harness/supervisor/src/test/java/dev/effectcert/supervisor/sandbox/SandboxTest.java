@@ -9,6 +9,7 @@ import dev.effectcert.supervisor.process.ProcessGroup;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -163,12 +164,13 @@ class SandboxTest extends SandboxFixture {
                 .pid();
         BusyThreadLimiter limiter = new BusyThreadLimiter(memberPid, 1);
 
-        await().forever().until(() -> countAllowedProcessors(limiter, "busy") == Math.ceilDiv(processorCount, 2));
-        await().forever().until(limiter::updateAffinities);
+        await().atMost(Duration.ofSeconds(50))
+                .until(() -> countAllowedProcessors(limiter, "busy") == Math.ceilDiv(processorCount, 2));
+        await().atMost(Duration.ofSeconds(50)).until(limiter::updateAffinities);
         assertThat(countAllowedProcessors(limiter, "idle")).isEqualTo(processorCount);
 
         runScript("touch /tmp/stop");
-        await().forever().until(() -> countAllowedProcessors(limiter, "busy") == processorCount);
+        await().atMost(Duration.ofSeconds(50)).until(() -> countAllowedProcessors(limiter, "busy") == processorCount);
     }
 
     private int countAllowedProcessors(BusyThreadLimiter limiter, String pidFile) throws Exception {

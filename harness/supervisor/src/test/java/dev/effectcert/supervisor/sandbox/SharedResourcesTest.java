@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.effectcert.supervisor.Machine;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -38,7 +39,8 @@ class SharedResourcesTest extends SandboxFixture {
         openSandbox(isolation);
         sandbox.startMonitor(_ -> {}, failure::complete);
         heavyProcess = startScript("printf -v text %30000000s; head -c 48M /dev/urandom >$DATA/file; sleep 300; :");
-        await().forever().until(() -> ((NamespaceSandbox) sandbox).getMonitor().getDataMib() >= 48);
+        await().atMost(Duration.ofSeconds(50))
+                .until(() -> ((NamespaceSandbox) sandbox).getMonitor().getDataMib() >= 48);
     }
 
     @AfterEach
@@ -62,6 +64,16 @@ class SharedResourcesTest extends SandboxFixture {
 
         assertThat(failure.get()).hasMessageContaining("never sleep");
         assertOnlyNeighborRuns();
+    }
+
+    @Test
+    void shouldNotStopABusyRunWhileItsProcessesStart() {
+        boolean isStopped = sandbox.trackStart(() -> {
+            resources.stopBusyRun((NamespaceSandbox) sandbox);
+            return failure.isDone();
+        });
+
+        assertThat(isStopped).isFalse();
     }
 
     @Test
