@@ -15,7 +15,9 @@ The same run then had no marked secret outside `logs/`.
 - Commands are redacted by position. Replacing each occurrence of the password `postgres` would show what it is.
 - A bare `token` in a log line stays, since step tokens and fencing tokens explain findings.
 
-**Still open.** `-p VALUE` and positional passwords look like any argument (`knownIssuePasswordWithoutAnOptionNameIsPublished`). Results of 0.1.0 and 0.2.0 keep their environment values:
+An independent test of the fix found a password from a host's error response in the verdict. `HostClient` now redacts a body before it cuts it (`HostClientTest.shouldRedactABodyBeforeItIsCut`).
+
+**Still open.** The start of an invalid request to the gateway is recorded unredacted. `-p VALUE` and positional passwords look like any argument (`knownIssuePasswordWithoutAnOptionNameIsPublished`). Results of 0.1.0 and 0.2.0 keep their environment values:
 the signature covers them, BK1 promises unchanged downloads, and only their team and `admin` can fetch them.
 
 **Tests.** `ManifestSecretsTest`, `ShapeRedactorTest`, and in `RunOutputTest`, `shouldQuoteLogLinesWithoutSecrets` and `shouldPublishNamesOfEnvironmentVariablesWithoutValues`.

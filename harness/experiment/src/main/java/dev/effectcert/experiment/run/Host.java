@@ -9,6 +9,7 @@ import dev.effectcert.experiment.monitor.HostMonitor;
 import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.HostSpec;
+import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.proxy.HostLinks;
 import dev.effectcert.supervisor.engine.EngineCommand;
 import dev.effectcert.supervisor.engine.EngineLauncher;
@@ -43,7 +44,11 @@ public final class Host extends Supervisor {
         this.context = context;
         gateway = context.gateway();
         recorder = gateway.getRecorder();
-        client = new HostClient(context.vertx(), getPort(), context.requestTimeout());
+        client = new HostClient(
+                context.vertx(),
+                getPort(),
+                context.requestTimeout(),
+                ManifestSecrets.fromManifest(context.manifest()).createRedactor());
         monitor = new HostMonitor(
                 links,
                 client,

@@ -26,6 +26,7 @@ import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to one host, bounded in time and in response size. Thread-safe. */
@@ -36,6 +37,7 @@ public final class HostClient implements AutoCloseable {
 
     private final Context eventLoop;
     private final Duration timeout;
+    private final UnaryOperator<String> redactor;
     private final HttpClient client;
     // A health check that queued behind other requests would report a stall that the host did not have.
     private final HttpClient healthClient;
@@ -47,18 +49,25 @@ public final class HostClient implements AutoCloseable {
         NO_RESPONSE
     }
 
-    private record Response(int status, Buffer body) {
+    private record Response(int status, Buffer body, UnaryOperator<String> redactor) {
         boolean isSuccess() {
             return status / 100 == 2;
         }
 
         @Override
         public String toString() {
-            return "status " + status + ", body '" + body.getString(0, Math.min(body.length(), MAX_QUOTED_BYTES)) + "'";
+            Buffer text = Buffer.buffer(redactor.apply(body.toString()));
+            return "status " + status + ", body '" + text.getString(0, Math.min(text.length(), MAX_QUOTED_BYTES)) + "'";
         }
     }
 
     public HostClient(Vertx vertx, int port, Duration timeout) {
+        this(vertx, port, timeout, UnaryOperator.identity());
+    }
+
+    /** {@code redactor} applies to each quoted response body, because the quotation becomes evidence. */
+    public HostClient(Vertx vertx, int port, Duration timeout, UnaryOperator<String> redactor) {
+        this.redactor = redactor;
         this.timeout = timeout;
         eventLoop = vertx.getOrCreateContext();
         client = createClient(vertx, port);
@@ -171,7 +180,7 @@ public final class HostClient implements AutoCloseable {
         return result.future();
     }
 
-    private static void sendRequest(HttpClientRequest request, @Nullable Buffer body, Promise<Response> result) {
+    private void sendRequest(HttpClientRequest request, @Nullable Buffer body, Promise<Response> result) {
         request.exceptionHandler(result::tryFail);
         result.future().onFailure(_ -> request.connection().close());
         if (!result.future().failed()) {
@@ -183,10 +192,10 @@ public final class HostClient implements AutoCloseable {
         }
     }
 
-    private static void readBody(HttpClientResponse response, Promise<Response> result) {
+    private void readBody(HttpClientResponse response, Promise<Response> result) {
         Buffer body = Buffer.buffer();
         response.exceptionHandler(result::tryFail);
-        response.endHandler(_ -> result.tryComplete(new Response(response.statusCode(), body)));
+        response.endHandler(_ -> result.tryComplete(new Response(response.statusCode(), body, redactor)));
         response.handler(chunk -> {
             if (body.length() + chunk.length() > MAX_RESPONSE_BYTES) {
                 result.tryFail("the response body exceeds " + MAX_RESPONSE_BYTES + " bytes");

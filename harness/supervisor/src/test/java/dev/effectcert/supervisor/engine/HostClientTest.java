@@ -71,6 +71,15 @@ class HostClientTest {
     }
 
     @Test
+    void shouldRedactABodyBeforeItIsCut() {
+        responder = response -> response.setStatusCode(500).end("x".repeat(195) + "hunter2");
+        try (HostClient redactingClient =
+                new HostClient(vertx, port, Duration.ofSeconds(20), text -> text.replace("hunter2", "?"))) {
+            assertThatThrownBy(() -> redactingClient.getStatus("w", 4)).hasMessageEndingWith("x?'");
+        }
+    }
+
+    @Test
     void shouldRejectErrorStatus() {
         responder = response -> response.setStatusCode(503).end("{\"completed\":true}");
         assertThatThrownBy(() -> client.getStatus("w", 4)).hasMessageContaining("status 503");
