@@ -114,7 +114,6 @@ class LabRollbackTest {
             lab.killNode(LabFixture.AGENT);
             lab.startNode(LabFixture.AGENT);
             lab.startNode("coordinator-0");
-            lab.startNode("coordinator-1");
 
             LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).state() == RunState.FINISHED);
             Completion completion = lab.client.getRun(runId).completion();
@@ -149,7 +148,7 @@ class LabRollbackTest {
     }
 
     @Test
-    void shouldSignNoSecondVerdictIfTheFirstWasSignedDuringAnOutage() throws Exception {
+    void shouldSignNoVerdictWhoseReceiptOnlyOneOfTwoCoordinatorsWouldHold() throws Exception {
         try (LabFixture lab = new LabFixture(directory, "outageTimeout: 10s")) {
             lab.startNodes();
             lab.killNode("coordinator-1");
@@ -159,16 +158,10 @@ class LabRollbackTest {
                     () -> lab.getNode("coordinator-0").readStderr().contains("is in stage hosts"));
             backUpShard(lab);
             lab.killNode(LabFixture.AGENT);
-            LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).state() == RunState.FINISHED);
-
-            restoreShard(lab);
-            lab.startNode(LabFixture.AGENT);
-            lab.startNode("coordinator-1");
             awaitRefusedPublication(lab, runId);
 
-            lab.startNode("coordinator-0");
-            LabFixture.waitUntil(
-                    "detection of the rollback", () -> lab.client.getLab().problem() != null);
+            lab.startNode(LabFixture.AGENT);
+            LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).completion() != null);
         }
     }
 

@@ -112,9 +112,10 @@ final class EvidenceExporter implements AutoCloseable {
         } catch (TimeoutException _) {
             LOG.warn("Run {} gets no further provisional judgment, because one took {}", run.runId(), JUDGMENT_TIMEOUT);
             provisionalJudge = null;
-        } catch (HeapLimitedEvidence.HeapLimitError _) {
-            releaseProvisionalJudge();
         } catch (IOException | InterruptedException | RuntimeException e) {
+            if (e.getCause() instanceof HeapLimitedEvidence.HeapLimitError) {
+                releaseProvisionalJudge();
+            }
             LOG.debug("Prefetching the evidence of run {} failed", run.runId(), e);
         }
     }

@@ -64,9 +64,6 @@ public final class SharedJudge {
                     .whenComplete((_, _) -> release.complete(null))
                     .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException e) {
-            if (e.getCause() instanceof HeapLimitedEvidence.HeapLimitError cause) {
-                throw cause;
-            }
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
         }
     }

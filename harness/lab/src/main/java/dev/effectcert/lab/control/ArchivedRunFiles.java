@@ -175,6 +175,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
 
     private ReceiptQuorum createQuorum() {
         return new ReceiptQuorum(
+                lab.config().listReceiptHolders(),
                 LabConfig.listAddresses(lab.config().coordinators()),
                 () -> lab.rollbacks()
                         .listStartTimes(lab.config().listRegistryMembers().stream()

@@ -9,24 +9,28 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * The sets of nodes whose receipts allow a run to start, or to get a verdict. Each receipt is on a coordinator, and every
- * coordinator is asked if the registry can have been restored. So a restore hides no receipt, whichever nodes were down.
+ * The sets of nodes whose receipts allow a run to start, or to get a verdict. Every coordinator together always suffices. Otherwise it takes a coordinator
+ * and one more node or, if the registry can have been restored, all nodes but one. So a restore hides no receipt, whichever nodes were down.
  *
+ * @param holders every node outside the registry, the coordinators included
  * @param memberStartTimes when the process of each registry member that responds was started
  */
-public record ReceiptQuorum(List<Address> coordinators, Supplier<List<Instant>> memberStartTimes) {
-
+public record ReceiptQuorum(
+        List<Address> holders, List<Address> coordinators, Supplier<List<Instant>> memberStartTimes) {
     public void checkNodes(Set<Address> confirmedNodes, Instant queuedAt) throws IOException {
-        List<Address> missing = coordinators.stream()
-                .filter(node -> !confirmedNodes.contains(node))
-                .toList();
-        if (Collections.disjoint(confirmedNodes, coordinators)) {
-            throw new IOException("a run needs receipts on a coordinator, but these stored none: " + missing);
+        if (confirmedNodes.containsAll(coordinators)) {
+            return;
+        }
+        List<Address> missing =
+                holders.stream().filter(node -> !confirmedNodes.contains(node)).toList();
+        if (Collections.disjoint(confirmedNodes, coordinators) || confirmedNodes.size() < 2) {
+            throw new IOException(
+                    "a run needs receipts on a coordinator and one more node, but these stored none: " + missing);
         }
         // A restore of the shard stops every member.
-        if (!missing.isEmpty() && memberStartTimes.get().stream().noneMatch(queuedAt::isAfter)) {
+        if (missing.size() > 1 && memberStartTimes.get().stream().noneMatch(queuedAt::isAfter)) {
             throw new IOException(
-                    "a run that is older than the first shard's last restart needs receipts on every coordinator; start these, or remove them from the config: "
+                    "a run that is older than the first shard's last restart needs receipts on every coordinator, or on all nodes but one; start these, or remove them from the config: "
                             + missing);
         }
     }

@@ -19,7 +19,8 @@ class ReceiptQuorumTest {
 
     @ParameterizedTest
     @CsvSource({"1, 1", "5, 1", "1, 2", "2, 2", "5, 2", "1, 3", "4, 3"})
-    void shouldAskAHolderOfEveryEarlierReceiptAfterARestore(int agentCount, int coordinatorCount) {
+    void shouldAskAHolderOfEveryEarlierReceiptAfterARestoreAndSurviveTheLossOfOneNode(
+            int agentCount, int coordinatorCount) {
         List<Address> holders = IntStream.rangeClosed(1, agentCount + coordinatorCount)
                 .mapToObj(Address::ofLoopback)
                 .toList();
@@ -31,31 +32,38 @@ class ReceiptQuorumTest {
                 .toList();
 
         List<Set<Address>> before = nodeSets.stream()
-                .filter(nodes -> isAccepted(coordinators, nodes, 0, 0, 0))
+                .filter(nodes -> isAccepted(holders, coordinators, nodes, 0, 0, 0))
                 .toList();
         List<Set<Address>> after = nodeSets.stream()
-                .filter(nodes -> isAccepted(coordinators, nodes, 200, 200, 200))
+                .filter(nodes -> isAccepted(holders, coordinators, nodes, 200, 200, 200))
                 .toList();
 
         assertThat(after)
                 .contains(Set.copyOf(coordinators))
                 .allMatch(readers -> before.stream().noneMatch(writers -> Collections.disjoint(readers, writers)));
-        assertThat(coordinators).allMatch(coordinator -> before.contains(Set.of(coordinator)));
+        assertThat(coordinators).allMatch(coordinator -> before.contains(Set.of(coordinator, holders.getFirst())));
+        assertThat(after)
+                .filteredOn(nodes -> nodes.size() == holders.size() - 1)
+                .hasSize(coordinatorCount == 1 ? agentCount : holders.size());
     }
 
     @Test
     void shouldRuleOutARestoreOnlyIfAMemberIsOlderThanTheRun() {
-        List<Address> coordinators = List.of(Address.ofLoopback(1), Address.ofLoopback(2));
-        Set<Address> survivor = Set.of(coordinators.getLast());
+        List<Address> holders =
+                IntStream.rangeClosed(1, 4).mapToObj(Address::ofLoopback).toList();
+        List<Address> coordinators = holders.subList(2, 4);
+        Set<Address> survivor = Set.of(holders.get(1), holders.get(3));
 
-        assertThat(isAccepted(coordinators, survivor, 0, 200)).isTrue();
-        assertThat(isAccepted(coordinators, survivor, 0, 200, 200)).isTrue();
-        assertThat(isAccepted(coordinators, survivor, 200, 200)).isFalse();
+        assertThat(isAccepted(holders, coordinators, survivor, 0, 200)).isTrue();
+        assertThat(isAccepted(holders, coordinators, survivor, 0, 200, 200)).isTrue();
+        assertThat(isAccepted(holders, coordinators, survivor, 200, 200)).isFalse();
     }
 
-    private static boolean isAccepted(List<Address> coordinators, Set<Address> nodes, int... memberStartSeconds) {
+    private static boolean isAccepted(
+            List<Address> holders, List<Address> coordinators, Set<Address> nodes, int... memberStartSeconds) {
         try {
             new ReceiptQuorum(
+                            holders,
                             coordinators,
                             () -> IntStream.of(memberStartSeconds)
                                     .mapToObj(Instant::ofEpochSecond)

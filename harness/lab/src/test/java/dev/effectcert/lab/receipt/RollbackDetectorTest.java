@@ -161,8 +161,9 @@ class RollbackDetectorTest extends RegistryFixture {
 
     @Test
     void shouldRememberAStartThatTheRegistryHasLostWithoutStopping() throws IOException {
-        ReceiptQuorum unrestored = new ReceiptQuorum(nodes, () -> List.of(Instant.MIN, Instant.MIN));
-        ReceiptQuorum restored = new ReceiptQuorum(nodes, () -> detector.listStartTimes(nodes));
+        ReceiptQuorum unrestored =
+                new ReceiptQuorum(nodes, List.of(nodes.getLast()), () -> List.of(Instant.MIN, Instant.MIN));
+        ReceiptQuorum restored = new ReceiptQuorum(nodes, nodes, () -> detector.listStartTimes(nodes));
         assertThat(detector.hasStarted("run", _ -> true, unrestored)).isFalse();
         detector.recordStart("run", nodes.getLast()::equals, unrestored);
 
@@ -175,7 +176,7 @@ class RollbackDetectorTest extends RegistryFixture {
         assertThat(detector.findProblem()).isEmpty();
         assertThat(detector.listStartTimes(nodes)).hasSize(2);
         assertThatThrownBy(() -> detector.hasStarted("run", nodes.getFirst()::equals, restored))
-                .hasMessageContaining("every coordinator");
+                .hasMessageContaining("needs receipts");
     }
 
     @ParameterizedTest
