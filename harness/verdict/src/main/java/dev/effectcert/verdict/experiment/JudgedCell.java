@@ -4,6 +4,11 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
@@ -20,9 +25,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
@@ -39,6 +46,8 @@ final class JudgedCell {
     private final boolean isAgentDropped;
     private final NavigableMap<RecordId, ExperimentAttempt> attemptsByStart = new TreeMap<>();
     private final Map<Integer, RecordId> declarationsByWorkflow = new HashMap<>();
+    private final Map<RecordId, RecordId> senderStartsByAttempt = new HashMap<>();
+    private final NavigableSet<RecordId> deploymentResets = new TreeSet<>();
     private final List<RankedFinding> findings = new ArrayList<>();
     private final CellChecker checker;
     private final Map<Experiment, Scenario> scenarios;
@@ -55,9 +64,18 @@ final class JudgedCell {
         ExperimentAttempt.listAttempts(cell.getRecords(), cell.getPlan().getStallThreshold())
                 .forEach(attempt ->
                         attemptsByStart.put(attempt.records().getFirst().id(), attempt));
+        Map<Sender, RecordId> startsBySender = new HashMap<>();
         for (EvidenceRecord record : cell.getRecords()) {
-            if (record.event() instanceof WorkflowDeclared declared) {
-                declarationsByWorkflow.put(declared.workflow().index(), record.id());
+            switch (record.event()) {
+                case WorkflowDeclared declared ->
+                    declarationsByWorkflow.put(declared.workflow().index(), record.id());
+                case HostStarting starting -> startsBySender.put(starting.sender(), record.id());
+                case Attempt attempt ->
+                    senderStartsByAttempt.computeIfAbsent(record.id(), _ -> startsBySender.get(attempt.sender()));
+                case ServiceExited _ -> deploymentResets.add(record.id());
+                case ExperimentStarted started
+                when started.experiment().hasClockJump() -> deploymentResets.add(record.id());
+                default -> {}
             }
         }
         checker = new CellChecker(cell);
@@ -103,7 +121,8 @@ final class JudgedCell {
     }
 
     /**
-     * A finding belongs to the experiment that declared its workflow. If there is none, as for the fault-free workflow
+     * A finding belongs to the experiment that restarted its sender, or else to the one that declared its workflow.
+     * If there is none, as for the fault-free workflow
      * between two experiments, it belongs to the last one that had started by its latest record. If that workflow was
      * submitted again after its completion, only a whole run reproduces the finding.
      */
@@ -120,17 +139,32 @@ final class JudgedCell {
         int faultCount = Stream.concat(declarer.stream(), attemptsByStart.subMap(declaration, latest).values().stream())
                 .mapToInt(attempt -> attempt.experiment().injections().size())
                 .sum();
-        String experiment = declarer.or(() -> isResubmitted(step, latest) ? Optional.empty() : findLastStarted(latest))
-                .map(attempt -> attempt.experiment().computeId())
-                .orElse(null);
+        Optional<ExperimentAttempt> cause = isResubmitted(step, latest)
+                ? declarer
+                : findRestarter(declaration, latest).or(() -> declarer).or(() -> findLastStarted(latest));
+        String experiment =
+                cause.map(attempt -> attempt.experiment().computeId()).orElse(null);
         findings.add(new RankedFinding(
                 requirement,
-                declarer.map(attempt -> scenarios.get(attempt.experiment()))
+                declarer.filter(attempt -> attempt.experiment().computeId().equals(experiment))
+                        .map(attempt -> scenarios.get(attempt.experiment()))
                         .map(scenario -> nameScenario(finding, scenario))
                         .orElse(finding)
                         .withCell(cell.getCell(), experiment),
                 declarer.isEmpty() ? Integer.MAX_VALUE : faultCount,
                 declarer.map(ExperimentAttempt::experiment)));
+    }
+
+    /**
+     * A process can repeat a step long after its start, when the cell is in an unrelated experiment. So if the sender of
+     * {@code latest} started after {@code declaration}, this is the last experiment that restarted it or a service, or moved the clocks.
+     */
+    private Optional<ExperimentAttempt> findRestarter(RecordId declaration, RecordId latest) {
+        return Optional.ofNullable(senderStartsByAttempt.get(latest))
+                .filter(start -> start.compareTo(declaration) > 0)
+                .map(start -> Objects.requireNonNullElse(
+                        deploymentResets.tailSet(start, false).floor(latest), start))
+                .flatMap(this::findLastStarted);
     }
 
     private static Finding nameScenario(Finding finding, Scenario scenario) {
