@@ -17,7 +17,7 @@
 **What failed.** The affinity alone kept the agent responsive, but the neighbour saw 47 stalls of up to 6.3 s and was still `runner_blocked`. It stays, because it lets the agent accept a second run.
 
 An independent test then tried a correct engine whose hosts compute for seconds before they are ready, which looks the same. No run is now stopped for busy threads while one of its processes starts.
-So a build that loops before it is ready, as that of the last row did, is only moved to half of the processors until its `startTimeout`.
+So a build that loops before it is ready, as that of the last row did, is only moved to half of the processors until its `startTimeout`. With 8 ready hosts of 4 loops each, the neighbour passed.
 
 Rejected by reasoning: control groups need root or delegation. `RLIMIT_FSIZE` would refuse [sparse files](bug-sparse-file-limit.md). A low priority feeds itself, since a starved
 thread never gets to sleep. Counting runnable threads would also stop a correct engine under its load.
