@@ -11,3 +11,6 @@ is therefore blocked, and does not fail.
 (`shouldProveALossByARefusalOnlyIfThePeerKnewTheWorkflow`). Polls that name the workflow still count: a correct engine whose lease was on that peer leaves the same records.
 
 **Test.** `StoreLinkRulesTest.shouldProveALossByAPeersExitOnlyIfTheOwnerUsedThatPeer`. **Cost:** a correct engine that loses a step through a peer that its owner never contacts is blocked.
+
+The list at first included the workflows of all incoming requests, whose sender is unknown. A second tester showed that one peer's probes then let any other peer's stop excuse a repeat, so they are omitted.
+A correct engine that only received the workflow from the stopped peer is therefore blocked.

@@ -116,8 +116,6 @@ final class ConnectionMonitor implements ConnectionObserver {
         }
         if (kind == LinkKind.OUTGOING_PEER) {
             host.workflows.addPeerWorkflow(target, (int) workflow);
-        } else if (kind == LinkKind.INCOMING_PEER && !isOutgoing) {
-            host.workflows.addReceivedWorkflow((int) workflow);
         }
     }
 

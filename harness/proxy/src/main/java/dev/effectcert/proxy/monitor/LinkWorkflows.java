@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Tells which workflows of one incarnation a closed connection concerns. Confined to its event loop. */
 final class LinkWorkflows {
@@ -18,9 +17,6 @@ final class LinkWorkflows {
 
     private final Set<ConnectionMonitor> answeredConnections = new HashSet<>();
     private final Map<LinkTarget, SequencedSet<Integer>> workflowsByPeer = new HashMap<>();
-
-    /** An incoming connection does not show which peer opened it. */
-    private final SequencedSet<Integer> receivedWorkflows = new LinkedHashSet<>();
 
     void addConnection(ConnectionMonitor connection) {
         answeredConnections.add(connection);
@@ -34,14 +30,9 @@ final class LinkWorkflows {
         addWorkflow(getPeerWorkflows(peer), workflow);
     }
 
-    void addReceivedWorkflow(int workflow) {
-        addWorkflow(receivedWorkflows, workflow);
-    }
-
+    /** Omits incoming connections, which do not show which peer opened them. */
     List<Integer> listPeerWorkflows(LinkTarget peer) {
-        return Stream.concat(getPeerWorkflows(peer).stream(), receivedWorkflows.stream())
-                .distinct()
-                .toList();
+        return List.copyOf(getPeerWorkflows(peer));
     }
 
     /**
@@ -80,7 +71,7 @@ final class LinkWorkflows {
 
     private static void addWorkflow(SequencedSet<Integer> workflows, int workflow) {
         workflows.addLast(workflow);
-        if (workflows.size() > MAX_LISTED_WORKFLOWS / 2) {
+        if (workflows.size() > MAX_LISTED_WORKFLOWS) {
             workflows.removeFirst();
         }
     }

@@ -226,7 +226,7 @@ class LinkMonitorTest {
         new Link(LinkKind.OUTGOING_PEER, new LinkTarget.Host(0)).closeConnection(10, CloseCause.REFUSED);
         new Link(LinkKind.OUTGOING_PEER, new LinkTarget.Host(1)).closeConnection(10, CloseCause.REFUSED);
 
-        assertThat(listClosedWorkflows()).containsExactly(List.of(1, 2), List.of(2));
+        assertThat(listClosedWorkflows()).containsExactly(List.of(1), List.of());
     }
 
     private Link openSession(long timeMs, int workflow) {
