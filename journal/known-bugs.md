@@ -43,7 +43,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J1, D1 | Inherent: with a skew of a whole lease, unmodified db-scheduler leaves the same records | `ActionsTest.knownIssue*` | [host-clock-leases](bug-host-clock-leases.md) |
 | J2, D2 | Fixed | The variant `rerun-after-close` | [dropped-ack](bug-dropped-ack.md) |
 | J3, J24, D4 | Four classes are fixed. The rest is open, and mostly inherent | `LeaseSimulationTest.knownIssue*` | [violations-beside-a-fault](bug-violations-beside-a-fault.md) |
-| J4, D3 | Not measured again: it needs a fresh blind set |  |  |
+| J4, D3 | It needs a fresh blind set. On an early commit of 0.4.0 and seed 1, 41 engines of the two sets ran: all 31 broken ones failed, 9 correct ones passed, and `correct-at-most-once` was blocked (J37) |  |  |
 | J5, D5, J20, J23 | A submission at start-up is staged, but DBOS's adapter cannot reach its defect (argued, not rerun). An untested drain passes as a crash-only engine does. The contract permits skipped ticks |  | [outside-the-contract](bug-outside-the-contract.md) |
 | J6, D6, D38 | Partly fixed. An unjustified repeat on a dropped agent is still `runner_blocked` unless it recurs | `DroppedAgentTest` | [repeat-on-cell-agent](bug-repeat-on-cell-agent.md) |
 | J7, D29 | Fixed by a longer sequence; shown in one filtered run |  | [undetermined-repeats](bug-undetermined-repeats.md) |
@@ -60,7 +60,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J21 | Fixed; not measured at full size | `ServiceCrashTest` | [service-crash-with-stored-workflows](bug-service-crash-with-stored-workflows.md) |
 | J22, D9 to D12, D14 | Own keys and most sequences are required, and TLS is staged. Open: D10, D12, D14 and J22 | `EnumeratorTest.knownIssue*` | [optional-faults](bug-optional-faults.md) |
 | J28, D53 | Not reproduced; two unbounded waits were removed | `SharedJudgeTest` | [deposed-coordinator-waits-for-workers](bug-deposed-coordinator-waits-for-workers.md) |
-| J29, J49 | A stuck candidate is fixed; the journal has the rest | `RegistryFaultTest` | [registry-under-starvation](bug-registry-under-starvation.md) |
+| J29, J49 | A stuck candidate is fixed. J29 is open: at a load average above 200, one case of `RegistryFaultTest` timed out again | `RegistryFaultTest` | [registry-under-starvation](bug-registry-under-starvation.md) |
 | J30, D37 | Fixed, unless the signer's disk is restored too | `LabRollbackTest`, `RollbackDetectorTest.knownIssue*` | [second-verdict-after-restore](bug-second-verdict-after-restore.md) |
 | J31 | Fixed | `ArchiveStoreTest` | [archive-deletion-and-repair](bug-archive-deletion-and-repair.md) |
 | J32, D34 | Fixed | `GatewaySealTest`, `SealProtocolTest` | [attempt-between-confirmation-and-commit](bug-attempt-between-confirmation-and-commit.md) |
@@ -110,5 +110,8 @@ None has been examined further.
 - In a lab, endless redelivery or retries during a stall may exceed the limits of `isolation`.
 - A local run can reserve the port of a daemon that is restarting on the same machine.
 - A run that an upgrade aborts is not rerun on its last attempt. Accepting a lost purge serves that run's logs again.
+- `InvalidRequest.bodyPrefix`, and a password that is only in `readinessCommand`, may escape redaction.
+- A held reply to any peer, or the idle close of a pooled connection that carried a claim, may excuse a repeat.
+- In two of three tries on a shared machine, a lab was not healthy within 120 s after a shard was added. A port collision is possible.
 - `compare` omits a requirement that the older verdict lacks.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.
