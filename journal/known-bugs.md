@@ -112,6 +112,6 @@ None has been examined further.
 - A run that an upgrade aborts is not rerun on its last attempt. Accepting a lost purge serves that run's logs again.
 - `InvalidRequest.bodyPrefix`, and a password that is only in `readinessCommand`, may escape redaction.
 - A held reply to any peer, or the idle close of a pooled connection that carried a claim, may excuse a repeat.
-- In two of three tries on a shared machine, a lab was not healthy within 120 s after a shard was added. A port collision is possible.
+- In two of five tries on a shared machine, a lab was not healthy within 120 s after a shard was added. A port collision is possible.
 - `compare` omits a requirement that the older verdict lacks.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +16,6 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.io.function.Uncheck;
 
 /** One invocation of {@code ./effectcert} in {@code directory}. Closing it kills the process. */
 final class CommandProcess implements AutoCloseable {
@@ -114,11 +114,13 @@ final class CommandProcess implements AutoCloseable {
             return List.of();
         }
         Map<Optional<ProcessHandle>, List<ProcessHandle>> childrenByParent;
-        try (Stream<Path> entries = Uncheck.apply(Files::list, Path.of("/proc"))) {
+        try (Stream<Path> entries = Files.list(Path.of("/proc"))) {
             childrenByParent = entries.map(entry -> entry.getFileName().toString())
                     .filter(name -> Character.isDigit(name.charAt(0)))
                     .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
                     .collect(Collectors.groupingBy(ProcessHandle::parent));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         List<ProcessHandle> tree = new ArrayList<>(List.of(getHandle()));
         for (int index = 0; index < tree.size(); index++) {
