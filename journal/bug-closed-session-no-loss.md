@@ -51,3 +51,7 @@ A second tester found three, each now with a case in `ExperimentLossesTest`.
 | A pooled connection that timed out after the lock's session was taken for a reopened stream, which blocked a correct engine | A reopening has the same shape, and opens after the close |
 | A session that timed out behind a held reply was no loss | A message's hold can cause a close too |
 | The short timeout of a poll connection excused a repeat | The host's close lists the workflows that the connection owned, and proves a loss only for those |
+
+**A third reading** found that the fix for a session that times out behind a held reply accepted the idle close of any connection of that host, so a broken engine passed. The closed
+connection's latest request must now have the held message's shape. Two connections with that shape are still not told apart.
+Test: `ExperimentLossesTest.shouldDoubtTheIdleCloseOfAnotherConnectionThanTheHeldOne`.

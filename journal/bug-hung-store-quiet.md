@@ -19,3 +19,6 @@ phase counted as a hang; only its first wait does now. And an agent that holds o
 **Cost.** A slow disk lengthens the window, and stalls that add up to the drain deadline give `runner_blocked`. So does a store that hangs by its own fault. The judge does not check the deduction again.
 
 **Still open.** A hung service is not seen in a cell, where an experiment can leave a request unanswered for ever, nor if no prompt shape is waiting, as under TLS or with a short request timeout. Nor is it if the store has already stalled with no idle period since (`QuietTrackerTest.knownIssueHangOfTheServiceOfACellAccruesQuiet`).
+
+**A second hang.** A further independent test stopped the store twice in one quiet window, 6 s apart, and a broken engine passed: the second wait counted as the next long poll.
+The first hang is now forgotten after an idle period without one. Test: `QuietTrackerTest.shouldFindASecondHangAfterAnIdlePeriod`.

@@ -17,6 +17,7 @@ final class ServiceHangDetector {
     private final Map<String, Long> lastWaitsNs = new HashMap<>();
 
     private final Map<HostRequest, Long> firstHangStartsNs = new HashMap<>();
+    private long lastHangNs;
 
     private record HostRequest(Sender sender, String shape) {}
 
@@ -40,6 +41,9 @@ final class ServiceHangDetector {
     /** A shape that does not wait while the hosts are idle is no long poll, so its earlier wait was a stall. */
     void addIdlePeriod(long startNs, long endNs) {
         lastWaitsNs.values().removeIf(waitNs -> endNs - Math.max(startNs, waitNs) > 2 * minWaitNs);
+        if (endNs - Math.max(startNs, lastHangNs) > 2 * minWaitNs) {
+            firstHangStartsNs.clear();
+        }
     }
 
     /** Takes a wait in the quiet phase, and returns whether it is a hang. One that ends and begins again is a long poll. */
@@ -54,6 +58,10 @@ final class ServiceHangDetector {
                 > minWaitNs) {
             lastWaitsNs.put(shape, timeNs);
         }
-        return !lastWaitsNs.containsKey(shape);
+        boolean isHang = !lastWaitsNs.containsKey(shape);
+        if (isHang) {
+            lastHangNs = timeNs;
+        }
+        return isHang;
     }
 }

@@ -162,6 +162,20 @@ class QuietTrackerTest {
         assertThat(tracker.getAccruedNs(4300)).isEqualTo(1300);
     }
 
+    @Test
+    void shouldFindASecondHangAfterAnIdlePeriod() {
+        ServiceDelayed wait = new ServiceDelayed(HOST, "commit", 100, 1000);
+        measureQuietDuringWait(wait);
+        for (long timeNs = 3600; timeNs <= 6800; timeNs += 800) {
+            tracker.observeEvent(CANARY, timeNs);
+        }
+        long accruedNs = tracker.getAccruedNs(7000);
+
+        tracker.observeEvent(wait, 7000);
+
+        assertThat(tracker.getAccruedNs(7000)).isEqualTo(accruedNs - 1000);
+    }
+
     private long measureQuietDuringWait(Event wait) {
         tracker.observeEvent(new PhaseStarted(Phase.SCENARIOS), 20);
         tracker.observeEvent(new InCell(0, new RequestsProfiled(HOST, 0, List.of("commit", "poll"), List.of())), 30);

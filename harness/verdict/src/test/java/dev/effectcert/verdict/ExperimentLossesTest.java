@@ -425,6 +425,14 @@ class ExperimentLossesTest {
                 .assertRepeat(expected);
     }
 
+    @Test
+    void shouldDoubtTheIdleCloseOfAnotherConnectionThanTheHeldOne() {
+        scriptConnectionOwnership()
+                .addEvent(2105, new MessageHeld(A, "ping", false, false, 0, false, 1_805_000_000L))
+                .closeSession(A, "poll", 0, 1800, false)
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
     /** A session for the whole host names no workflow either. */
     @Test
     void knownIssueHostsLateCloseOfAnUnrelatedConnectionExcusesARepeat() {

@@ -1,11 +1,15 @@
 package dev.effectcert.verdict.history;
 
+import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed.Traffic;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.history.Disturbance.Kind;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -40,6 +44,8 @@ final class ClosureClassifier {
     private final Clocks clocks;
     private final Disturbances disturbances;
 
+    private final Map<RecordId, String> shapesByHold = new HashMap<>();
+
     /** The latest requests of the connections that were closed under no fault. */
     private final Set<String> routineShapes = new HashSet<>();
 
@@ -50,6 +56,8 @@ final class ClosureClassifier {
         this.plan = plan;
         this.clocks = clocks;
         this.disturbances = disturbances;
+        log.listEvents(MessageHeld.class)
+                .forEach(hold -> shapesByHold.put(hold.id(), hold.event().shape()));
         for (Recorded<ConnectionClosed> record : log.listEvents(ConnectionClosed.class)) {
             Traffic traffic = record.event().traffic();
             if (traffic == null || !isUndisturbed(record)) {
@@ -105,14 +113,16 @@ final class ClosureClassifier {
                         .streamForHost(sender.host(), record.getAgent())
                         .filter(hold ->
                                 sender.equals(hold.sender()) && hold.period().containsTime(record.timeNs()))
-                        .anyMatch(hold -> canEndSession(hold, record.timeNs()));
+                        .anyMatch(hold -> canEndSession(hold, traffic, record.timeNs()));
         return isCausedByHold ? _ -> true : traffic.workflows()::contains;
     }
 
-    /** A message's hold can end as soon as a successor begins, so only its length before the close counts. */
-    private boolean canEndSession(Disturbance hold, long closeNs) {
+    /** A message's hold silences only its own connection. It can end as soon as a successor begins, so only its length before the close counts. */
+    private boolean canEndSession(Disturbance hold, Traffic traffic, long closeNs) {
         return hold.kind().isHeldMessage()
-                ? closeNs - hold.getStartNs() >= plan.getStallThreshold().toNanos()
+                ? traffic.request().equals(shapesByHold.get(hold.records().getFirst()))
+                        && closeNs - hold.getStartNs()
+                                >= plan.getStallThreshold().toNanos()
                 : cutsOffHost(hold) && hold.period().getLengthNs() >= getLongHoldNs(plan);
     }
 
