@@ -113,5 +113,7 @@ None has been examined further.
 - `InvalidRequest.bodyPrefix`, and a password that is only in `readinessCommand`, may escape redaction.
 - A held reply to any peer, or the idle close of a pooled connection that carried a claim, may excuse a repeat.
 - In two of five tries on a shared machine, a lab was not healthy within 120 s after a shard was added. A port collision is possible.
+- The last close of a stream that keeps being reopened may count as a proven loss.
+- `shouldNumberOperationsAlikeAfterAnyNumberOfPollsOutsideAGate` asserts less than the test that it replaced, and more sequences of three faults are optional than need be.
 - `compare` omits a requirement that the older verdict lacks.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.
