@@ -20,3 +20,11 @@ started. A single scan at the same time took up to 464 ms. That confirms the mec
 | J57 | Gone, by reading. Spare scenarios no longer exist, a scenario's hosts share one cell on one agent, and no test runs an adapter on two agents |
 | J59 | Not reproduced, so the cause is still inferred. Each tested command still gets its own session. The unit test failed only under an injector that CI does not have |
 | L14 | [One cause is fixed](bug-first-election-on-slow-disks.md). As a non-root user on 2 cores that a CI run shared, the first 7 cases of `RegistryFaultTest` passed in under 7 minutes, and I stopped there. The whole suite has not run that way |
+
+## A test expected a broken engine to pass
+
+`DbSchedulerAdapterTest` required `pass` of default polling under `quick`, and got `blocked` in one CI run. The harness was right. A partition in the load began while a host waited for the read
+that follows its compare-and-set. When it healed, that host ran step 28, 25 ms after the step's owner. That is the configuration's [known duplicate](../engines/db-scheduler/README.md).
+
+The replacement keeps the profile and the seed. Every other requirement must be met, and each finding must be a repeat in the load for which the engine's log, or the wait for that read, shows
+this defect. An independent review confirmed the cause from that log, and asked for the second condition. The test of `engine.yaml`, which differs only in its polling, still requires `pass`.

@@ -47,7 +47,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J5, D5, J20, J23 | A submission at start-up is staged, but DBOS's adapter cannot reach its defect (argued, not rerun). An untested drain passes as a crash-only engine does. The contract permits skipped ticks |  | [outside-the-contract](bug-outside-the-contract.md) |
 | J6, D6, D38 | Partly fixed. An unjustified repeat on a dropped agent is still `runner_blocked` unless it recurs | `DroppedAgentTest` | [repeat-on-cell-agent](bug-repeat-on-cell-agent.md) |
 | J7, D29 | Fixed by a longer sequence; shown in one filtered run |  | [undetermined-repeats](bug-undetermined-repeats.md) |
-| J8, D36 | Not examined, apart from N6 |  |  |
+| J8, D36 | Open: one seed gave 1,213 and 1,229 required experiments |  | [cost-of-fixes](cost-of-fixes.md) |
 | J9, D23 | Fixed | `TunnelDelayTest` | [tunnel-delay-unrecorded](bug-tunnel-delay-unrecorded.md) |
 | J10, D32, D39 | The README is corrected. The adapters have not run all of `thorough` under rules 4 |  |  |
 | J11, J60, D22, D62 | Fixed | `LeaseSimulationTest` | [simulator-command](bug-simulator-command.md) |
@@ -76,7 +76,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | D70 | Fixed | `CommandSenderTest` | [slow-registry-leader](bug-slow-registry-leader.md) |
 | D42, J46, D41 | A matter of speed. The full-size trials were not repeated |  |  |
 | D55, D74 to D78 | Inherent, and documented: the harness cannot see what is not sent to it, or keep what every copy has lost |  |  |
-| J26, J40 | Not reproduced in about 20 small runs; neither pg-boss nor full size was tried |  |  |
+| J26, J40 | No wrong block in about 20 small runs; full size was not tried. On 32 cores, [hundreds of attempts](cost-of-fixes.md) are still discarded |  |  |
 | J34, J38 | Not reproduced |  | [examined-verdict-leads](examined-verdict-leads.md) |
 | J36 | Refuted for a renewal interval of up to half the lease |  | [examined-verdict-leads](examined-verdict-leads.md) |
 | J41, J47, D15, D31, D33 | No wrong verdict, or inherent, by reading |  | [examined-verdict-leads](examined-verdict-leads.md) |

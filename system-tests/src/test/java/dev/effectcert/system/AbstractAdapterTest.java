@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,16 +33,29 @@ abstract class AbstractAdapterTest {
 
     final void assertVerdict(String manifest, Outcome outcome, Requirement requirement, Reason reason)
             throws Exception {
+        Verdict verdict = runAdapter(manifest);
+
+        assertThat(verdict.outcome())
+                .as("the outcome of %s", verdict.requirements())
+                .isEqualTo(outcome);
+        assertThat(verdict.getResult(requirement).reason()).isEqualTo(reason);
+    }
+
+    /** Runs {@code manifest} into the directory {@code out}, and checks the exit code and the signed output against the verdict. */
+    final Verdict runAdapter(String manifest) throws Exception {
         Files.createSymbolicLink(directory.resolve("engines"), ENGINES);
 
         try (CommandProcess run =
                 startCommand(directory, "run --profile quick --seed 1 --output out --engine engines/" + manifest)) {
-            run.assertExitCode(outcome.getExitCode(), RUN_TIMEOUT);
+            run.getHandle().onExit().get(RUN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            assertThat(directory.resolve("out/verdict.json"))
+                    .as("%s", run.readStderr())
+                    .exists();
+            Verdict verdict = readVerdict(directory.resolve("out"));
+            run.assertExitCode(verdict.outcome().getExitCode());
+            runCommand(directory, "verify out", 0);
+            return verdict;
         }
-
-        assertThat(readVerdict(directory.resolve("out")).getResult(requirement).reason())
-                .isEqualTo(reason);
-        runCommand(directory, "verify out", 0);
     }
 
     /** Asserts that {@code manifest} is its directory's {@code engine.yaml} with {@code replacement} for {@code setting}. */
