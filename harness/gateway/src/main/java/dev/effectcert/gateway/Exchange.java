@@ -134,15 +134,15 @@ final class Exchange implements PendingResponse {
 
     @Override
     public void refuseRequest(String problem) {
-        answerOnce(() -> recordRefusal(HttpResponseStatus.BAD_REQUEST, problem, ""));
+        answerOnce(() -> recordRefusal(HttpResponseStatus.BAD_REQUEST, path, problem, ""));
     }
 
     /** Records an invalid request, and answers once the record is stored. */
-    void recordRefusal(HttpResponseStatus status, String problem, String bodyPrefix) {
+    void recordRefusal(HttpResponseStatus status, String recordedPath, String problem, String bodyPrefix) {
         // A parser's message quotes its input, so it may be long or hold an unpaired surrogate.
         byte[] bytes = problem.getBytes(StandardCharsets.UTF_8);
         String message = new String(bytes, 0, Math.min(bytes.length, MAX_PROBLEM_BYTES), StandardCharsets.UTF_8);
-        Event event = wrapEvent(new InvalidRequest(getSender(), path, message, bodyPrefix));
+        Event event = wrapEvent(new InvalidRequest(getSender(), recordedPath, message, bodyPrefix));
         loop.recordRequest(event, () -> sendError(status, message), this::sendGone);
     }
 

@@ -9,6 +9,7 @@ import dev.effectcert.protocol.ClaimResult;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.Limits;
 import dev.effectcert.protocol.Routes;
+import dev.effectcert.protocol.secret.ManifestSecrets;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -18,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +32,13 @@ final class RequestRouter {
     private static final List<String> GATE_ENTRY_FIELDS = List.of("stepToken", "executionId");
     private static final Pattern TOKEN_CANDIDATE = Pattern.compile("[\\w-]+");
     private static final int BODY_PREFIX_BYTES = 256;
+    private static final int MAX_REDACTED_BYTES = 16 << 10;
     private static final GatewayHooks CANARY_HOOKS = new GatewayHooks() {};
 
     private final Plan plan;
     private final StepTokens stepTokens;
     private final SenderCredentials credentials;
+    private final UnaryOperator<String> redactor;
 
     private final TrafficLimiter limiter;
 
@@ -42,6 +46,7 @@ final class RequestRouter {
         plan = config.plan();
         stepTokens = config.stepTokens();
         this.credentials = credentials;
+        redactor = ManifestSecrets.fromManifest(plan.getManifest()).createRedactor();
 
         limiter = new TrafficLimiter(config.limits(), plan.getStepCount(), System::nanoTime, limitHandler);
     }
@@ -93,10 +98,16 @@ final class RequestRouter {
         } else {
             limiter.countRequest();
             exchange.recordRefusal(
-                    cause.getStatus(),
-                    problem,
-                    body.toString(0, Math.min(body.readableBytes(), BODY_PREFIX_BYTES), StandardCharsets.UTF_8));
+                    cause.getStatus(), redactor.apply(exchange.getPath()), redactor.apply(problem), quoteBody(body));
         }
+    }
+
+    /** It redacts first, because a secret that is cut would not be recognized. */
+    private String quoteBody(ByteBuf body) {
+        byte[] text = redactor.apply(
+                        body.toString(0, Math.min(body.readableBytes(), MAX_REDACTED_BYTES), StandardCharsets.UTF_8))
+                .getBytes(StandardCharsets.UTF_8);
+        return new String(text, 0, Math.min(text.length, BODY_PREFIX_BYTES), StandardCharsets.UTF_8);
     }
 
     private void acceptEffect(Exchange exchange, Principal principal, RequestFields fields)

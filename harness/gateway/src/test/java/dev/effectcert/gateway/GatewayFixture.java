@@ -81,7 +81,7 @@ abstract class GatewayFixture {
                 List.of(),
                 List.of(),
                 new Timings(null, second, second, second.dividedBy(2), null),
-                new HostSpec(List.of("true"), Map.of(), 2, second),
+                new HostSpec(List.of("true"), Map.of("STORE_PASSWORD", "hunter2"), 2, second),
                 List.of());
         RunDescription run =
                 new RunDescription("run", "test", "sha256:0", 1, manifest, Profiles.load(profile.toString()), 2, 2, 3);

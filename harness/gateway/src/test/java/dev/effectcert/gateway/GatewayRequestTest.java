@@ -45,6 +45,18 @@ class GatewayRequestTest extends GatewayFixture {
     }
 
     @Test
+    void shouldRedactAnInvalidRequestBeforeItsBodyIsCut() throws IOException {
+        openClient().sendRequest(formatRequest("/hunter2", "{}"));
+        openClient().sendRequest(formatRequest(Routes.EFFECTS, " ".repeat(250) + "hunter2"));
+
+        assertThat(listEvents(InvalidRequest.class))
+                .hasSize(2)
+                .allSatisfy(request -> assertThat(request.toString())
+                        .contains("${STORE_PASSWORD}")
+                        .doesNotContain("hunter"));
+    }
+
+    @Test
     void shouldReportFirstHarnessFailure() {
         assertThat(gateway.findHarnessFailure()).isEmpty();
         gateway.getRecorder().recordEvent(new HarnessFailed("first"));
