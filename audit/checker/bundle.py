@@ -33,8 +33,13 @@ class Bundle:
         return {record.event["agent"] for record in self.find_run_records("AgentDropped") if record.agent == 0}
 
     def find_final_confirmations(self) -> list[EvidenceRecord]:
-        """Returns each `SealConfirmed` that is the last record of its agent."""
-        last_records = {agent: record for (agent, _), record in sorted(self.records.items())}
+        """Returns each `SealConfirmed` that is the last record of its agent, or its last one before its seal."""
+        sealed_agents = {record.agent for record in self.find_records("Sealed")}
+        last_records = {
+            agent: record
+            for (agent, _), record in sorted(self.records.items())
+            if agent not in sealed_agents or record.type_name == "SealConfirmed"
+        }
         return [record for record in last_records.values() if record.type_name == "SealConfirmed"]
 
     def find_attempt_times(self, agent: int) -> list[int]:

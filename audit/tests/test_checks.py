@@ -357,6 +357,11 @@ class ChecksTest(HistoryTestCase):
         self.add_attempt_at_seal(self.passed, agent=1, type_name="SealConfirmed")
         self.assert_violations(*QUIET_WINDOW_CHECKS)
 
+    def test_reports_early_confirmation_before_timely_seal(self):
+        self.add_attempt_at_seal(self.passed, agent=1, silence_s=0, type_name="SealConfirmed")
+        add_event(self.passed, "Sealed", {}, 1, QUIET_WINDOW_S)
+        self.assert_violations("check_recorded_quiet_window")
+
     def test_reports_blocked_after_attempt_between_commits(self):
         # The fault of a2 would exempt the blocked run from the quiet window.
         self.blocked.agents = ["a0", "a1"]
