@@ -21,6 +21,18 @@ A model that had written none of these tests or fixes read them. It compared eac
 `docs/guarantees.md` lost no promise. It dropped two limits. That a retry keeps both ids was already in the contract. "A cancelled run" became "a run whose
 cancellation was acknowledged", which is the same promise as long as only a run that has passed or ended refuses one.
 
+## Changes up to 83f07fce
+
+Another model, which had written none of them, read the changes that the first review had not covered.
+
+| Test | Judgment | What followed |
+|---|---|---|
+| The audit's exemption for late attempts, deleted | Stricter, with a gap: an agent that confirmed early and sealed on time passed | The window is measured to each agent's last confirmation too |
+| `NoisyRunTest`, `CommandSenderTest` | Stricter | |
+| `LeaseSimulationTest` | **Weaker.** Its bounds and its generator changed together, so a laxer judge could have hidden in the new counts | The simulator of 5459b7c8, with its bounds and oracle unchanged, was run once against the judge of 83f07fce, and passed on its 4,000 histories. No copy of it is kept |
+| The same | No count pinned violations beside noise, and findings on skipped ticks were discarded | Both are checked |
+| `DbSchedulerAdapterTest`, default polling | **Weaker than needed.** A delayed status poll sends the same statement as a pick, so it could stand for a stale one | A sender of the step must have logged a stale pick, or sent within 1 s of a pick that outlasted its lease. Both branches hold on the evidence of the run that had failed. A host that is paused within its pick and then completes first would leave neither |
+
 ## Earlier changes
 
 | Row | State |

@@ -2,7 +2,11 @@ package dev.effectcert.system;
 
 import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
@@ -10,11 +14,11 @@ import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Order;
@@ -22,6 +26,10 @@ import org.junit.jupiter.api.Test;
 
 @Order(3)
 class DbSchedulerAdapterTest extends AbstractAdapterTest {
+    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(4);
+    private static final Pattern PICK_REQUEST =
+            Pattern.compile("update scheduled_tasks set picked|select \\* from scheduled_tasks where task_name");
+
     @Test
     void shouldPassWithLockAndFetchPolling() throws Exception {
         assertVerdict("db-scheduler/engine.yaml", Outcome.PASS, Requirement.EXCLUSIVE_CLAIM, Reason.SATISFIED);
@@ -51,20 +59,29 @@ class DbSchedulerAdapterTest extends AbstractAdapterTest {
         String history = runCommand(directory, "explain out " + finding.id(), 0).readStdout();
         Matcher workflow = Pattern.compile("in load workflow (\\d+)").matcher(history);
         assertThat(workflow.find()).as("%s", history).isTrue();
-        List<String> stalePicks = new ArrayList<>();
-        try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory.resolve("out/logs"), "host-*.log")) {
-            for (Path log : logs) {
-                String host = log.getFileName().toString().replace(".log", "");
-                Pattern stalePick = Pattern.compile(
-                        "Failed while completing execution.*id=workflow-0*%s\\b.*pickedBy=(?!%s\\b)host-"
-                                .formatted(workflow.group(1), host));
-                Files.readAllLines(log).stream().filter(stalePick.asPredicate()).forEach(stalePicks::add);
+        RunEvidence evidence = new RunEvidence(directory.resolve("out"));
+        Map<Sender, Long> sendTimesNs = new HashMap<>();
+        evidence.listEvents(Attempt.class, attempt -> attempt.step() == finding.step())
+                .forEach(record -> sendTimesNs.merge(record.event().sender(), record.timeNs(), Math::min));
+        for (Sender sender : sendTimesNs.keySet()) {
+            Pattern stalePick =
+                    Pattern.compile("Failed while completing execution.*id=workflow-0*%s\\b.*pickedBy=host-(?!%d\\b)"
+                            .formatted(workflow.group(1), sender.host()));
+            Path log = directory.resolve("out/logs/host-%d.log".formatted(sender.host()));
+            if (stalePick.matcher(Files.readString(log)).find()) {
+                return;
             }
         }
-        // A stale host that completes first logs nothing. Its wait for the read after the pick remains as evidence.
-        if (stalePicks.isEmpty()) {
-            assertThat(history).contains("waited for a reply to \"select * from scheduled_tasks where task_name");
-        }
+        // A stale host that completes first logs nothing, but it sent the effect just after a pick that outlasted its
+        // lease.
+        assertThat(evidence.listEvents(
+                        ServiceDelayed.class,
+                        delay -> sendTimesNs.containsKey(delay.sender())
+                                && delay.longestWaitNs() >= TAKEOVER_TIMEOUT.toNanos()
+                                && PICK_REQUEST.matcher(delay.request()).lookingAt()))
+                .as("%s", history)
+                .anySatisfy(wait -> assertThat(sendTimesNs.get(wait.event().sender()))
+                        .isCloseTo(wait.timeNs(), within(Duration.ofSeconds(1).toNanos())));
     }
 
     @Test
