@@ -21,4 +21,19 @@ a host's direct request cannot end and so identifies its host. That repeats whil
 
 **Cost.** At most a tenth of a processor until the load ends. An engine whose services use short connections among themselves is paused for at most 10 s in all; no other engine is paused.
 
-**Open.** Unix sockets are not seen. Nor is a connection that ends with a reset (`SocketTableTest.knownIssueResetConnectionIsNotFound`), or one that is too rare to fall into a pause.
+## Unix sockets and resets
+
+The same engine also passed with its commits on a Unix socket, or on connections that it reset, because the kernel lists neither once it is closed. So an open connection now starts a pause as well.
+`BypassMonitor` samples `/proc/net/unix` every 2 ms if a service has such a socket. That table names no peer, so `UnixPeers` copies each connected Unix socket of a host with `pidfd_getfd`, and calls `getpeername`.
+
+| Rejected by reasoning | Why |
+|---|---|
+| `sock_diag` | Its socket must be created inside the sandbox's network |
+| Sampling the hosts' TCP descriptors in the same way | A copy delays the host's close, which is evidence for losses |
+| Removing the socket's file | Readiness commands and other services use it |
+| Pausing every engine's services | A snapshot of 200 hosts is a stall that a correct engine does not deserve |
+
+**Tests.** Two more cases of `ProxyBypassTest`. Its correct engine now also has a store that polls its own Unix socket.
+
+**Open.** A short connection that is too rare to fall into a pause. If it ends with a reset it leaves no trace at all (`SocketTableTest.knownIssueResetConnectionIsNotFound`).
+Where `pidfd_getfd` is denied, which also rules out the sandbox, Unix sockets are not seen.

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the Python example, which opens a connection for each request, with one statement sent around the proxy. */
 @Tag("long")
@@ -17,9 +19,17 @@ class ProxyBypassTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
 
-    @Test
-    void shouldBlockAHostThatCommitsOnShortDirectConnections() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldBlockAHostThatCommitsOnShortDirectConnections(boolean resetsConnections) throws Exception {
         String source = Files.readString(EXAMPLE.resolve("engine.py"));
+        if (resetsConnections) {
+            source = replaceText(source, "content = response.read()", """
+                    content = response.read()
+                            import socket, struct
+                            if url.endswith("commit_effect"):
+                                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))""");
+        }
         source = replaceText(source, "cursor.rowcount}", "cursor.rowcount, 'port': os.environ['EFFECTCERT_PORT']}");
         source = replaceText(source, "def call_store(", """
                 def call_store(statement, link=STORE_LINK, **parameters):
@@ -36,12 +46,43 @@ class ProxyBypassTest {
     }
 
     @Test
-    void shouldPassAServiceThatOpensShortConnectionsToItself() throws Exception {
+    void shouldBlockAHostThatCommitsOverAUnixSocket() throws Exception {
+        runEngine(addUnixSocket("url.endswith('commit_effect')"), 2);
+
+        assertThat(directory.resolve("out/verdict.json")).content().contains("a Unix socket of service store");
+    }
+
+    /** The store also listens on a Unix socket, which takes the requests that meet the Python expression {@code condition}. */
+    private static String addUnixSocket(String condition) throws Exception {
         String source = Files.readString(EXAMPLE.resolve("engine.py"));
+        source = replaceText(source, "import sqlite3", "import socket, sqlite3");
+        source = replaceText(source, "cursor.rowcount}", "cursor.rowcount, 'port': os.environ['EFFECTCERT_PORT']}");
+        source = replaceText(source, "request_queue_size = 1024", """
+                request_queue_size = 1024
+                    class UnixServer(Server):
+                        address_family = socket.AF_UNIX
+                        def server_bind(self): self.socket.bind(self.server_address)
+                    class UnixHandler(Handler):
+                        disable_nagle_algorithm = False
+                    start_thread(UnixServer(chr(0) + os.environ["EFFECTCERT_PORT"], UnixHandler).serve_forever)""");
+        source = replaceText(source, "connection.request(", """
+                if %s:
+                            connection.sock = socket.socket(socket.AF_UNIX)
+                            connection.sock.connect(chr(0) + os.environ.get("STORE_PORT", os.environ["EFFECTCERT_PORT"]))
+                        connection.request(""".formatted(condition));
+        return replaceText(source, "return content", """
+                if "Authorization" not in headers: os.environ.setdefault("STORE_PORT", json.loads(content)["port"])
+                    return content""");
+    }
+
+    @Test
+    void shouldPassAServiceThatOpensShortConnectionsToItself() throws Exception {
+        String source = addUnixSocket("sys.argv[1] == 'store' and url.endswith('get_status')");
         source = replaceText(source, "def run_store() -> None:", """
                 def poll_own_port():
                     while True:
                         call_store("find_expired_workflows", "EFFECTCERT_PORT")
+                        call_store("get_status", "EFFECTCERT_PORT", id="")
                         time.sleep(0.05)
 
 

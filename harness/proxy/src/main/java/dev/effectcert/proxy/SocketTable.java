@@ -9,11 +9,12 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +35,7 @@ public final class SocketTable {
     private final List<ClosedSocket> closedSockets = new ArrayList<>();
     private final Map<String, Integer> listeningPortsBySocket = new HashMap<>();
     private final Map<String, Integer> remotePortsBySocket = new HashMap<>();
+    private final Map<String, Integer> localPortsBySocket = new HashMap<>();
 
     private SocketTable() {}
 
@@ -59,6 +61,16 @@ public final class SocketTable {
         return findPorts(remotePortsBySocket, processDirectories);
     }
 
+    /** Returns the client ports of the established connections to {@code serverPorts}, except those of the given processes. */
+    public Set<Integer> findOpenClientPorts(Set<Integer> serverPorts, List<Path> excludedProcessDirectories) {
+        Set<Integer> excludedPorts = findPorts(localPortsBySocket, excludedProcessDirectories);
+        return localPortsBySocket.entrySet().stream()
+                .filter(socket -> serverPorts.contains(remotePortsBySocket.get(socket.getKey())))
+                .map(Map.Entry::getValue)
+                .filter(port -> !excludedPorts.contains(port))
+                .collect(Collectors.toSet());
+    }
+
     /** Returns the client ports of the connections to {@code serverPorts} that ended in the last minute, without a reset. */
     public Set<Integer> findClosedClientPorts(Set<Integer> serverPorts) {
         Set<Integer> ports = new TreeSet<>();
@@ -81,7 +93,10 @@ public final class SocketTable {
             int remotePort = HexFormat.fromHexDigits(row.group(2));
             switch (row.group(3)) {
                 case LISTENING_STATE -> listeningPortsBySocket.put(socket, localPort);
-                case ESTABLISHED_STATE -> remotePortsBySocket.put(socket, remotePort);
+                case ESTABLISHED_STATE -> {
+                    remotePortsBySocket.put(socket, remotePort);
+                    localPortsBySocket.put(socket, localPort);
+                }
                 case TIME_WAIT_STATE -> closedSockets.add(new ClosedSocket(localPort, remotePort));
                 default -> {}
             }
@@ -89,19 +104,21 @@ public final class SocketTable {
     }
 
     private static Set<Integer> findPorts(Map<String, Integer> portsBySocket, List<Path> processDirectories) {
-        Set<Integer> ports = new TreeSet<>();
+        return new TreeSet<>(mapDescriptors(portsBySocket, processDirectories).values());
+    }
+
+    /** Returns the value in {@code valuesBySocket} for each descriptor of the processes that has one. */
+    static <T> Map<Path, T> mapDescriptors(Map<String, T> valuesBySocket, List<Path> processDirectories) {
+        Map<Path, T> values = new HashMap<>();
         for (Path process : processDirectories) {
             try (Stream<Path> descriptors = Files.list(process.resolve("fd"))) {
-                descriptors
-                        .map(SocketTable::readTarget)
-                        .map(portsBySocket::get)
-                        .filter(Objects::nonNull)
-                        .forEach(ports::add);
+                descriptors.forEach(descriptor -> Optional.ofNullable(valuesBySocket.get(readTarget(descriptor)))
+                        .ifPresent(value -> values.put(descriptor, value)));
             } catch (IOException | UncheckedIOException _) {
                 // The process has exited.
             }
         }
-        return ports;
+        return values;
     }
 
     private static String readTarget(Path descriptor) {

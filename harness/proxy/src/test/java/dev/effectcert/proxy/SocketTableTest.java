@@ -34,7 +34,7 @@ class SocketTableTest {
         }
     }
 
-    /** The kernel keeps no socket after a reset, so a host that resets each of its direct connections escapes the check for a bypass. */
+    /** The kernel keeps no socket after a reset, so a direct connection that no snapshot sees open escapes the check for a bypass. */
     @Test
     void knownIssueResetConnectionIsNotFound() throws IOException {
         try (ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {

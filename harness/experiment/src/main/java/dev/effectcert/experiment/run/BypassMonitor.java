@@ -1,8 +1,10 @@
 package dev.effectcert.experiment.run;
 
 import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.proxy.SocketTable;
 import dev.effectcert.supervisor.engine.Incarnation;
 import dev.effectcert.supervisor.engine.Service;
+import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Finds a host whose direct connections to a service are short. The kernel lists each closed connection, but not its owner,
@@ -19,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class BypassMonitor {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(2);
     /** A large socket table is read less often, so that polling takes at most a tenth of a processor. */
     private static final int IDLE_TIME_PER_POLL_TIME = 9;
 
@@ -29,8 +33,14 @@ public final class BypassMonitor {
     private final Deployment deployment;
     private final LinkProxy proxy;
     private final Set<Integer> directClientPorts = new HashSet<>();
+    private final Set<String> unixSockets = new HashSet<>();
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
     private List<Incarnation> readyServices = List.of();
+    private UnixBypasses unixBypasses = new UnixBypasses(List.of());
+    private boolean hasNewUnixSocket;
+    /** Those of the previous poll, because the proxy learns its own port only after it has connected. */
+    private Set<Integer> openClientPorts = Set.of();
+
     private volatile CompletableFuture<Optional<String>> result = CompletableFuture.completedFuture(Optional.empty());
 
     public BypassMonitor(Deployment deployment, LinkProxy proxy) {
@@ -60,9 +70,8 @@ public final class BypassMonitor {
         while (!stopRequest.isDone() && totalPause.compareTo(MAX_TOTAL_PAUSE) < 0) {
             long pollStartNs = System.nanoTime();
             if (!pollDirectConnections()) {
-                Waits.awaitCompletion(
-                        stopRequest,
-                        POLL_INTERVAL.plusNanos((System.nanoTime() - pollStartNs) * IDLE_TIME_PER_POLL_TIME));
+                awaitUnixConnection(Deadline.fromTimeout(
+                        POLL_INTERVAL.plusNanos((System.nanoTime() - pollStartNs) * IDLE_TIME_PER_POLL_TIME)));
                 continue;
             }
             long pauseStartNs = System.nanoTime();
@@ -77,24 +86,44 @@ public final class BypassMonitor {
         return Optional.empty();
     }
 
-    /** Returns whether a connection to a service that the proxy did not open has ended since the last call. */
+    /** The kernel lists no closed Unix connection, so this samples the open ones until a new one appears. */
+    private void awaitUnixConnection(Deadline deadline) {
+        while (!deadline.hasPassed() && !Waits.awaitCompletion(stopRequest, SAMPLE_INTERVAL) && !hasNewUnixSocket) {
+            long startNs = System.nanoTime();
+            hasNewUnixSocket = unixSockets.addAll(unixBypasses.listServiceSockets());
+            Waits.sleepFor(Duration.ofNanos((System.nanoTime() - startNs) * IDLE_TIME_PER_POLL_TIME));
+        }
+    }
+
+    /** A connection that ends with a reset is listed only while it is open. */
+    private boolean pollDirectPorts(SocketTable sockets, List<Service> services) {
+        Set<Integer> serverPorts =
+                ProxyBypasses.mapPortsToServiceNames(sockets, services).keySet();
+        List<Integer> ports = Stream.concat(
+                        sockets.findClosedClientPorts(serverPorts).stream(), openClientPorts.stream())
+                .filter(port -> !proxy.hasUsedClientPort(port))
+                .toList();
+        openClientPorts = sockets.findOpenClientPorts(serverPorts, ProxyBypasses.listProcessDirectories(services));
+        return directClientPorts.addAll(ports);
+    }
+
+    /** Returns whether a connection to a service that the proxy did not open has appeared since the last call. */
     private boolean pollDirectConnections() {
         List<Service> services = deployment.getServices();
-        boolean hasNewPort =
-                directClientPorts.addAll(ProxyBypasses.readSockets(services).stream()
-                        .flatMap(sockets -> sockets
-                                .findClosedClientPorts(ProxyBypasses.mapPortsToServiceNames(sockets, services)
-                                        .keySet())
-                                .stream())
-                        .filter(port -> !proxy.hasUsedClientPort(port))
-                        .toList());
+        boolean hasNewPort = ProxyBypasses.readSockets(services)
+                .map(sockets -> pollDirectPorts(sockets, services))
+                .orElse(false);
+        unixBypasses = new UnixBypasses(services);
+        boolean hasNewConnection =
+                unixSockets.addAll(unixBypasses.listServiceSockets()) || hasNewUnixSocket || hasNewPort;
+        hasNewUnixSocket = false;
         // A service that restarts gets readiness checks, which do not pass through the proxy.
         List<Incarnation> previousServices = readyServices;
         readyServices = services.stream()
                 .map(Service::getIncarnation)
                 .filter(Incarnation::isReady)
                 .toList();
-        return hasNewPort && readyServices.size() == services.size() && readyServices.equals(previousServices);
+        return hasNewConnection && readyServices.size() == services.size() && readyServices.equals(previousServices);
     }
 
     /** It takes no reservation, which would make a planned crash of the services skip them. */

@@ -3,6 +3,7 @@ package dev.effectcert.experiment.run;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.proxy.SocketTable;
 import dev.effectcert.supervisor.engine.Service;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,15 +15,20 @@ final class ProxyBypasses {
     private ProxyBypasses() {}
 
     static Optional<String> findBypass(Collection<Host> hosts, List<Service> services) {
-        return readSockets(services).flatMap(sockets -> findBypass(sockets, hosts, services));
+        return readSockets(services)
+                .flatMap(sockets -> findBypass(sockets, hosts, services))
+                .or(() -> new UnixBypasses(services).findBypass(hosts));
     }
 
     /** Returns empty if no service is running. */
     static Optional<SocketTable> readSockets(List<Service> services) {
+        return listProcessDirectories(services).stream().findFirst().map(SocketTable::readNamespace);
+    }
+
+    static List<Path> listProcessDirectories(List<Service> services) {
         return services.stream()
                 .flatMap(service -> service.getIncarnation().listProcessDirectories().stream())
-                .findFirst()
-                .map(SocketTable::readNamespace);
+                .toList();
     }
 
     static Map<Integer, String> mapPortsToServiceNames(SocketTable sockets, List<Service> services) {

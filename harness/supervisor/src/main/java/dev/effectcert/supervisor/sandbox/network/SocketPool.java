@@ -14,8 +14,8 @@ import java.util.Queue;
 
 /** Unbound, non-blocking TCP sockets of another network namespace, copied from a {@link SocketBroker}. Thread-safe. */
 final class SocketPool implements AutoCloseable {
-    private static final int SYS_PIDFD_OPEN = 434;
-    private static final int SYS_PIDFD_GETFD = 438;
+    static final int SYS_PIDFD_OPEN = 434;
+    static final int SYS_PIDFD_GETFD = 438;
     private static final int O_CLOEXEC = 0x80000;
     private static final int SIOCSIFFLAGS = 0x8914;
     private static final int IFREQ_BYTES = 40;
