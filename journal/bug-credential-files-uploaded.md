@@ -9,6 +9,9 @@
 
 **Fix.** It also knows those formats, and tokens with a fixed prefix. Any `password=` was rejected as a sign, because a test store's password belongs in a build.
 
-No such list is complete. A stored build has no download route, and only its own runs can read it. The lab page still sends a listed file before the lab can refuse its content, and nothing is stored then.
+No such list is complete. A stored build has no download route, and only its own runs can read it.
+
+The lab page used to send a listed file before the lab could refuse its content. The preview now returns the lab's pattern and the files that it applies to, and the page checks those, and every file for the
+team's token, before it uploads anything (`LabPageTest`).
 
 **Test.** Cases of `BuildUploadTest.shouldRefuseCredentialsInAListedDirectoryUnlessNamed`. **Cost:** a build that needs such a file must list that very file.

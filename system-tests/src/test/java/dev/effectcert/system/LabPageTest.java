@@ -42,6 +42,13 @@ class LabPageTest {
             tar -czf ../unlisted.tar.gz .
             echo 'files: [app, listed]' >>engine.yaml
             for format in gnu posix; do tar --format=$format --sort=name -czf ../$format.tar.gz -C .. second; done
+            echo _authToken=UNSENT01234567890123456789 >app/settings
+            tar -czf ../key.tar.gz .
+            printf 'urls: []\\ntoken: UNSENT' >app/settings
+            tar -czf ../client.tar.gz .
+            echo UNSENT "$1" >app/settings
+            tar -czf ../token.tar.gz .
+            rm app/settings
             """;
 
     private static final String RECORD_UPLOADS = """
@@ -175,13 +182,22 @@ class LabPageTest {
     /** Returns the id of a run of a second build. */
     private String checkSubmission(Browser browser, LabFixture lab) throws Exception {
         Files.writeString(directory.resolve("create-archives"), CREATE_ARCHIVES);
-        try (CommandProcess script = new CommandProcess(directory, List.of("bash", "-e", "create-archives"))) {
+        try (CommandProcess script = new CommandProcess(
+                directory,
+                List.of(
+                        "bash",
+                        "-e",
+                        "create-archives",
+                        lab.loadClientConfig("red").token()))) {
             script.assertExitCode(0);
         }
         browser.driver.executeScript(RECORD_UPLOADS);
         browser.clickElement("//a[.='Submit']");
         selectArchive(browser, "lab.yaml", "#action-error", "not a complete .tar");
         selectArchive(browser, "unlisted.tar.gz", "#action-error", "is not listed");
+        selectArchive(browser, "key.tar.gz", "#action-error", "appears to hold credentials");
+        selectArchive(browser, "token.tar.gz", "#action-error", "lab token");
+        selectArchive(browser, "client.tar.gz", "#action-error", "appears to hold credentials");
         selectArchive(browser, "posix.tar.gz", "#submit", "0/café", "Omitted", "app/.env");
         assertThat(browser.findElement("#action-error").isDisplayed()).isFalse();
         assertThat(browser.driver.executeScript("return uploads.join()"))

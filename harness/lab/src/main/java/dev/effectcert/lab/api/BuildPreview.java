@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param paths the build's files and links, relative to the manifest's directory
  * @param archivePaths the entries of the archive that hold the content of those files
+ * @param checkedArchivePaths those that must not be uploaded if their content matches {@code credentialPattern}
  */
 public record BuildPreview(
         String engine,
@@ -15,4 +16,6 @@ public record BuildPreview(
         SortedSet<String> paths,
         SortedSet<String> omittedPaths,
         SortedSet<String> archivePaths,
-        long byteCount) {}
+        long byteCount,
+        SortedSet<String> checkedArchivePaths,
+        String credentialPattern) {}

@@ -30,17 +30,17 @@ public final class UploadPolicy {
             "(?i).*\\.(env(\\.(local|prod|production|staging))?|p12|pfx|kdbx|keytab|keystore|tfstate(\\.backup)?|tfvars(\\.json)?)"
                     + "|(credentials|secrets?)(([._-](local|prod|production|staging))?\\.(json|ya?ml|toml|ini|properties|txt|csv))?"
                     + "|keystore\\.jks|master\\.key|_?netrc|pgpass(\\.conf)?|client_secret.*\\.json");
-    /** Only formats that identify a real credential, because a test store's password belongs in a build. */
+    /** Only formats that identify a real credential, because a test store's password belongs in a build. The lab page runs it too, as JavaScript. */
     private static final Pattern CREDENTIAL_CONTENT = Pattern.compile(String.join(
             "|",
             "-----BEGIN [A-Z ]{0,20}PRIVATE KEY( BLOCK)?-----(\\s|\\\\[rn]){1,80}([\\w+/-]{9}|Version:|Comment:)",
-            "\\APuTTY-User-Key-File-",
+            "^PuTTY-User-Key-File-",
             "(client-key-data|tls\\.key)\"?: \"?LS0tLS1CRUdJT",
             "_authToken=[\\w-]{20}",
-            "\"auths\"\\s*+:[^}]{0,200}\"auth\"\\s*+:\\s*+\"\\w",
+            "\"auths\"\\s*:[^}]{0,200}\"auth\"\\s*:\\s*\"\\w",
             // The tokens of AWS, GitHub, GitLab, npm, PyPI, Slack and Stripe.
             "\\bAKIA(?!\\w{9}EXAMPLE)[A-Z2-7]{16}\\b",
-            "\\b(gh[pousr]|npm)_\\p{Alnum}{36}\\b",
+            "\\b(gh[pousr]|npm)_[A-Za-z0-9]{36}\\b",
             "\\b(github_pat_|glpat-|pypi-AgE|xox[bp]-\\d|[sr]k_live_)[\\w-]{20}"));
     // A client file has about 1 KiB, and a private key up to 13 KiB.
     private static final long MAX_CREDENTIAL_BYTES = 64 << 10;
@@ -84,17 +84,30 @@ public final class UploadPolicy {
         }
         for (String name : contents.files()) {
             checks.require(
-                    name.equals(contents.getManifestName())
-                            || BuildScanner.isInInstalledPackage(name)
-                            || !isCredential(contents.resolvePath(name))
-                            || manifest.files().stream()
-                                    .anyMatch(
-                                            entry -> Path.of(entry).normalize().equals(Path.of(name))),
+                    isExempt(name, manifest, contents) || !isCredential(contents.resolvePath(name)),
                     "files",
                     "\"" + name
                             + "\" appears to hold credentials; move it out of the build or, if it is no secret, list the file itself under \"files\"");
         }
         return contents;
+    }
+
+    /** Returns whether the content of the file {@code name} must not match {@link #getBrowserPattern}. */
+    public static boolean needsContentCheck(String name, Manifest manifest, BuildContents contents) throws IOException {
+        return !isExempt(name, manifest, contents) && Files.size(contents.resolvePath(name)) <= MAX_CREDENTIAL_BYTES;
+    }
+
+    /** Matches the content of a credential file. A browser has no YAML parser, so a client file is known by its keys. */
+    public static String getBrowserPattern() {
+        String key = "(?=([^]*\\n|\\s*\\{[^{]*)?\\b%s\"?\\s*:)";
+        return CREDENTIAL_CONTENT.pattern() + "|^" + key.formatted("urls") + key.formatted("token");
+    }
+
+    private static boolean isExempt(String name, Manifest manifest, BuildContents contents) {
+        return name.equals(contents.getManifestName())
+                || BuildScanner.isInInstalledPackage(name)
+                || manifest.files().stream()
+                        .anyMatch(entry -> Path.of(entry).normalize().equals(Path.of(name)));
     }
 
     /** Refuses a build in which any file, even a listed one, contains {@code token}. */

@@ -61,18 +61,25 @@ public final class BuildService {
         return readUpload(upload, (contents, scratch) -> {
             Path root = scratch.resolve(BUILD_DIRECTORY).toRealPath();
             SortedSet<String> archivePaths = new TreeSet<>();
-            for (String name : contents.listFilesWithManifest()) {
-                archivePaths.add(
-                        root.relativize(contents.resolvePath(name).toRealPath()).toString());
-            }
+            SortedSet<String> checkedArchivePaths = new TreeSet<>();
             Manifest manifest = Manifests.load(contents.manifestFile());
+            for (String name : contents.listFilesWithManifest()) {
+                String archivePath =
+                        root.relativize(contents.resolvePath(name).toRealPath()).toString();
+                archivePaths.add(archivePath);
+                if (UploadPolicy.needsContentCheck(name, manifest, contents)) {
+                    checkedArchivePaths.add(archivePath);
+                }
+            }
             return new BuildPreview(
                     manifest.name(),
                     manifest.version(),
                     contents.listFilesAndLinks(),
                     contents.omittedPaths(),
                     archivePaths,
-                    contents.countBytes());
+                    contents.countBytes(),
+                    checkedArchivePaths,
+                    UploadPolicy.getBrowserPattern());
         });
     }
 

@@ -28,6 +28,7 @@ public final class WebPage {
             "run-view.js",
             "runs.js",
             "submit.js",
+            "credentials.js",
             "tar.js");
 
     // With Trusted Types and no policy, the browser refuses to parse any string as markup or script.

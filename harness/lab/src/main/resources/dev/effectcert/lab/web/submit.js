@@ -1,5 +1,6 @@
 import { createButton, runAction } from "./actions.js";
-import { previewBuild, submitRun, uploadBuild } from "./api.js";
+import { getToken, previewBuild, submitRun, uploadBuild } from "./api.js";
+import { requireNoCredentials } from "./credentials.js";
 import { createElement, createSection, createSelect } from "./dom.js";
 import { createEngineName } from "./runs.js";
 import { readEntries, writeRedactedArchive } from "./tar.js";
@@ -52,6 +53,7 @@ async function loadConfirmation(entries) {
   const manifestPaths = entries.map((entry) => entry.path).filter((path) => MANIFEST_PATH.test(path));
   const rootPaths = manifestPaths.filter((path) => !path.includes("/"));
   const preview = await previewBuild(await writeRedactedArchive(entries, rootPaths.length ? rootPaths : manifestPaths));
+  await requireNoCredentials(entries, preview, getToken());
   const profile = createSelect(PROFILES);
   const seed = createElement("input", [], { inputMode: "numeric", placeholder: "Random" });
   // A second click after a lost response queues no second run.

@@ -91,6 +91,8 @@ interface BuildPreview {
   paths: string[];
   omittedPaths: string[];
   archivePaths: string[];
+  checkedArchivePaths: string[];
+  credentialPattern: string;
   byteCount: number;
 }
 interface RunRequest {
