@@ -4,6 +4,8 @@ import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.report.VerdictComparison;
 import dev.effectcert.report.text.Formats;
 import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.RequirementResult;
+import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.experiment.ExperimentResult;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -40,17 +43,12 @@ final class RunComparison {
                 List.of(name, field.apply(before).toString(), field.apply(after).toString())));
 
         List<String> changes = Stream.of(Requirement.values())
-                // A verdict of an earlier release lacks some rows.
-                .filter(id -> Stream.of(before, after)
-                        .allMatch(verdict -> verdict.requirements().stream().anyMatch(row -> row.id() == id)))
-                .filter(id ->
-                        before.getResult(id).reason() != after.getResult(id).reason())
-                .sorted(Comparator.comparing(id -> after.getResult(id).status()))
-                .map(id -> "  %s: %s -> %s\n"
-                        .formatted(
-                                id.getCode(),
-                                VerdictComparison.describeRow(before.getResult(id)),
-                                VerdictComparison.describeRow(after.getResult(id))))
+                .filter(id -> !findRow(before, id)
+                        .map(RequirementResult::reason)
+                        .equals(findRow(after, id).map(RequirementResult::reason)))
+                .sorted(Comparator.comparing(
+                        id -> findRow(after, id).map(RequirementResult::status).orElse(Status.INAPPLICABLE)))
+                .map(id -> "  %s: %s -> %s\n".formatted(id.getCode(), describeRow(before, id), describeRow(after, id)))
                 .toList();
         return "%s\nRequirements: %s changed\n%s"
                 .formatted(TerminalText.formatTable(rows), changes.size(), String.join("", changes));
@@ -73,6 +71,15 @@ final class RunComparison {
                 + String.join("", changes)
                 + formatUnmatched("BEFORE", before, after)
                 + formatUnmatched("AFTER", after, before);
+    }
+
+    /** A verdict of an earlier release lacks some rows. */
+    private static Optional<RequirementResult> findRow(Verdict verdict, Requirement id) {
+        return verdict.requirements().stream().filter(row -> row.id() == id).findFirst();
+    }
+
+    private static String describeRow(Verdict verdict, Requirement id) {
+        return findRow(verdict, id).map(VerdictComparison::describeRow).orElse("absent");
     }
 
     private static String formatUnmatched(

@@ -26,4 +26,17 @@ class RunComparisonTest {
         assertThat(RunComparison.compareVerdicts(before, Verdict.decodeJson(Json.encode(after))))
                 .containsSubsequence("2 changed", "-> unmet (lost-effect)", "-> unobservable");
     }
+
+    @Test
+    void shouldListARequirementThatOneVerdictLacks(@TempDir Path directory) throws IOException {
+        Path output = directory.resolve("output");
+        ArchiveExtractor.extractArchive(Path.of("src/test/fixtures/0.3.0-pass.tar.gz"), output, Long.MAX_VALUE);
+        Verdict newer = RunOutput.readVerdict(output);
+        JsonNode tree = Json.MAPPER.readTree(newer.encodeJson());
+        String id = tree.withArrayProperty("requirements").remove(0).path("id").asText();
+        Verdict older = Verdict.decodeJson(Json.encode(tree));
+
+        assertThat(RunComparison.compareVerdicts(older, newer)).contains("1 changed", id + ": absent -> met");
+        assertThat(RunComparison.compareVerdicts(newer, older)).contains("1 changed", "-> absent");
+    }
 }
