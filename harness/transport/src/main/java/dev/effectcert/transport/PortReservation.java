@@ -11,8 +11,10 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,10 @@ public final class PortReservation implements AutoCloseable {
     private static final int MIN_PORT = 10_000;
     private static final int MAX_PORT = 65_535;
     private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    /** The only record that a port belongs to a daemon which is restarting. */
+    private static final Path RESERVED_PORTS_FILE = Path.of("/proc/sys/net/ipv4/ip_local_reserved_ports");
+
+    private static final Pattern PORT_RANGE = Pattern.compile("(\\d+)(?:[-\\s]+(\\d+))?");
     private static final int[] CANDIDATE_PORTS = listCandidatePorts();
 
     private final int port;
@@ -89,15 +95,24 @@ public final class PortReservation implements AutoCloseable {
 
     private static int[] listCandidatePorts() {
         try {
-            String[] bounds =
-                    Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+", 2);
-            int first = Integer.parseInt(bounds[0]);
-            int last = Integer.parseInt(bounds[1]);
-            return IntStream.rangeClosed(MIN_PORT, MAX_PORT)
-                    .filter(port -> port < first || port > last)
-                    .toArray();
+            return listCandidatePorts(EPHEMERAL_RANGE_FILE, RESERVED_PORTS_FILE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Each file lists ports and ranges to exclude, separated by commas. */
+    static int[] listCandidatePorts(Path... exclusionFiles) throws IOException {
+        BitSet ports = new BitSet();
+        ports.set(MIN_PORT, MAX_PORT + 1);
+        for (Path file : exclusionFiles) {
+            PORT_RANGE
+                    .matcher(String.join(",", Files.readAllLines(file)))
+                    .results()
+                    .forEach(range -> ports.clear(
+                            Integer.parseInt(range.group(1)),
+                            Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1))) + 1));
+        }
+        return ports.stream().toArray();
     }
 }

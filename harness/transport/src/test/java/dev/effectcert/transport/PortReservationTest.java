@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class PortReservationTest {
     @Test
@@ -19,6 +22,14 @@ class PortReservationTest {
         try (PortReservation again = PortReservation.tryReserve(port)) {
             assertThat(again).isNotNull();
         }
+    }
+
+    @Test
+    void shouldSkipThePortsThatTheMachineReserves(@TempDir Path directory) throws IOException {
+        assertThat(PortReservation.listCandidatePorts(
+                        Files.writeString(directory.resolve("range"), "10006\t65534\n"),
+                        Files.writeString(directory.resolve("reserved"), "80,10001-10003,10005\n")))
+                .containsExactly(10_000, 10_004, 65_535);
     }
 
     @Test
