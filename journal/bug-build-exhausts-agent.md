@@ -22,7 +22,11 @@ So a build that loops before it is ready, as that of the last row did, is only m
 Rejected by reasoning: control groups need root or delegation. `RLIMIT_FSIZE` would refuse [sparse files](bug-sparse-file-limit.md). A low priority feeds itself, since a starved
 thread never gets to sleep. Counting runnable threads would also stop a correct engine under its load.
 
-**Still open.** One `fallocate` can fill an ext4 or XFS disk at once, which ends every run there (`knownIssueAllocationOfTheWholeDiskEndsOtherRuns`). Disk bandwidth is unlimited. Memory in
+One `fallocate` could fill an ext4 or XFS disk between two measurements. `AllocationFilter` now answers one of over 128 MiB with `EOPNOTSUPP`, as some file systems do, and `posix_fallocate` then writes the blocks
+(`SandboxTest.shouldAllocateALargeFileOnlyGradually`). A program without that fallback, such as one on musl, gets the error.
+
+**Still open.** The cells of one run share their files and ports (`SandboxTest.knownIssueCellReadsTheFilesOfAnotherCell`); a sandbox for each would need a helper JVM for each.
+A fast series of smaller allocations can still fill the disk, which ends every run there (`knownIssueAllocationOfTheWholeDiskEndsOtherRuns`). Disk bandwidth is unlimited. Memory in
 unmapped memory files and kernel buffers is charged to no run.
 
 **Tests.** `SharedResourcesTest`, `SandboxTest.shouldKeepManyBusyThreadsOnHalfOfTheProcessors`. **Cost:** while the machine has over two runnable threads a processor, each run's threads are read every 2 s.

@@ -58,6 +58,30 @@ class SandboxTest extends SandboxFixture {
     }
 
     @Test
+    void shouldAllocateALargeFileOnlyGradually() throws Exception {
+        openSandbox("{}");
+
+        assertThat(runScript("""
+                for length in 128M 129M 4G; do fallocate --length $length $DATA/$length && echo $length; done
+                fallocate --posix --length 129M $DATA/file && echo written
+                fallocate --punch-hole --length 129M $DATA/file && echo freed
+                """)).isEqualTo("128M\nwritten\nfreed\n");
+    }
+
+    /** All processes of a run share one mount namespace, one network and one user. */
+    @Test
+    void knownIssueCellReadsTheFilesOfAnotherCell() throws Exception {
+        openSandbox("{}");
+        Files.writeString(createDirectory("data/cell-1-service-store").resolve("file"), "content");
+
+        String output = runScript("cat $DATA/../cell-1-service-store/file");
+
+        assertThatThrownBy(() -> assertThat(output).isEmpty())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("content");
+    }
+
+    @Test
     void shouldApplyTheEnvironmentOnlyToTheCommand() throws Exception {
         openSandbox("{}");
         ProcessGroup group = startScript("printf %s \"$TEXT\"; exec sleep 300");
