@@ -3,6 +3,8 @@ package dev.effectcert.gateway;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.transport.Network;
@@ -71,7 +73,10 @@ public final class HttpGateway implements Gateway {
         loops = new GatewayLoops(sequencer, connectionLoops, lanes);
         mainTenant = new Tenant(Tenant.MAIN_DEPLOYMENT, hooks);
         tenants.add(mainTenant);
-        RequestRouter router = new RequestRouter(config, credentials, hooks::onLimitExceeded);
+        RequestRouter router = new RequestRouter(config, credentials, event -> {
+            recordStallAtLimit(config.plan().getProfile().windows().barrierTimeout(), event);
+            hooks.onLimitExceeded(event);
+        });
         acceptors = () -> new Acceptor(connectionLoops, router);
         url = acceptors.get().bindSocket(Network.MACHINE, 0);
         canaries = new Canaries(
@@ -80,6 +85,16 @@ public final class HttpGateway implements Gateway {
             loops.recordLatencySample();
             loops.recordWitnessStall();
         });
+    }
+
+    /** A correct engine retries each attempt that the witness leaves unacknowledged, so the traffic is the lab's doing. */
+    private void recordStallAtLimit(Duration minStall, LimitExceeded event) {
+        Duration stall = Duration.ofNanos(loops.getStorageDelayNs());
+        if (stall.compareTo(minStall) >= 0) {
+            loops.recordEvent(
+                    new HarnessFailed("the hosts exceeded isolation.%s while the witness had not answered for %d ms"
+                            .formatted(event.limit(), stall.toMillis())));
+        }
     }
 
     /** Blocks until the gateway listens, so never call it on an event loop. */

@@ -29,5 +29,19 @@ class GatewayLimitTest extends GatewayFixture implements GatewayHooks {
         assertThat(openClient().sendRequest(formatAttempt("second"))).startsWith(ACK);
         assertThat(exceededLimits).containsExactly("connections");
         assertThat(listEvents(Attempt.class)).hasSize(2);
+        assertThat(gateway.findHarnessFailure()).isEmpty();
+    }
+
+    @Test
+    void shouldBlameTheLabForALimitThatIsExceededWhileTheWitnessStalls() throws IOException {
+        limits = new TrafficLimits(1000, 1);
+        startGateway(this);
+        writers.getFirst().stallDurationNs =
+                plan.getProfile().windows().barrierTimeout().toNanos();
+
+        openClient().sendRequest(formatAttempt("first"));
+        openClient().sendRequest(formatAttempt("second"));
+
+        assertThat(gateway.findHarnessFailure()).get().asString().contains("isolation.connections");
     }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class MemoryWriter implements EvidenceWriter {
     final List<EvidenceRecord> records = new CopyOnWriteArrayList<>();
     final Map<RecordId, Integer> requestedShards = new ConcurrentHashMap<>();
+    volatile long stallDurationNs;
 
     private final Context context;
     private final StreamId stream;
@@ -66,7 +67,7 @@ final class MemoryWriter implements EvidenceWriter {
 
     @Override
     public long getStallDurationNs() {
-        return 0;
+        return stallDurationNs;
     }
 
     @Override
