@@ -17,7 +17,11 @@ The same run then had no marked secret outside `logs/`.
 
 An independent test of the fix found a password from a host's error response in the verdict. `HostClient` now redacts a body before it cuts it (`HostClientTest.shouldRedactABodyBeforeItIsCut`).
 
-**Still open.** The start of an invalid request to the gateway is recorded unredacted. `-p VALUE` and positional passwords look like any argument (`knownIssuePasswordWithoutAnOptionNameIsPublished`). Results of 0.1.0 and 0.2.0 keep their environment values:
+A review found three more. An invalid request to the gateway was recorded unredacted (`GatewayRequestTest.shouldRedactAnInvalidRequestBeforeItsBodyIsCut`). A failed start was redacted with only that
+process's own command, although its output includes that of `readinessCommand` (`SupervisorTest.shouldNotQuoteAPasswordOfAnotherCommand`). And `-p VALUE` was kept; it is now a credential unless it is a port, a path or a variable,
+so the word after `cargo run -p` is redacted too.
+
+**Still open.** A positional password looks like any argument (`knownIssuePasswordWithoutAnOptionNameIsPublished`). Results of 0.1.0 and 0.2.0 keep their environment values:
 the signature covers them, BK1 promises unchanged downloads, and only their team and `admin` can fetch them.
 
 **Tests.** `ManifestSecretsTest`, `ShapeRedactorTest`, and in `RunOutputTest`, `shouldQuoteLogLinesWithoutSecrets` and `shouldPublishNamesOfEnvironmentVariablesWithoutValues`.

@@ -39,6 +39,23 @@ public final class SecretPatterns {
             .map(Pattern::compile)
             .toList();
 
+    /** After {@code -p}, these are a port, a path, a variable or the next option. Anything else may be a password. */
+    private static final String NO_PASSWORD = "(?:(?:\\S*:)?\\d{1,5}(?![^\\s\"'&;])|[-/$(]|\\.{1,2}/)";
+
+    private static final Predicate<String> IS_NO_PASSWORD =
+            Pattern.compile("^" + NO_PASSWORD).asPredicate();
+    private static final String MYSQL_PROGRAM = "\\b(?:mysql|mariadb)[\\w-]*+";
+    private static final Predicate<String> IS_MYSQL_PROGRAM =
+            Pattern.compile(MYSQL_PROGRAM + "$").asPredicate();
+
+    /** Short options in a shell script. In other text they would match too much. */
+    private static final List<Pattern> SCRIPT_PATTERNS = Stream.of(
+                    "(?<!mkdir|\\bcp) -p ++(?![\"']?" + NO_PASSWORD + ")" + VALUE,
+                    MYSQL_PROGRAM + " [^;|&]{0,200}?(?<= )-p" + VALUE,
+                    " (?:-u|--user) ++[\"']?[\\w.@-]++:(?!/)" + VALUE)
+            .map(Pattern::compile)
+            .toList();
+
     private SecretPatterns() {}
 
     public static List<String> redactCommand(List<String> command) {
@@ -62,12 +79,17 @@ public final class SecretPatterns {
         String option = "";
         for (String argument : command) {
             Matcher assignment = ASSIGNMENT.matcher(argument);
-            if (isSecretSetting(option, argument)) {
+            if (isSecretSetting(option, argument) || (option.equals("-p") && !IS_NO_PASSWORD.test(argument))) {
                 result.add(replacer.apply(argument));
             } else if (assignment.matches() && isSecretSetting(assignment.group(1), assignment.group(2))) {
                 result.add(assignment.group(1) + "=" + replacer.apply(assignment.group(2)));
+            } else if (argument.matches("-p[^$].*") && command.stream().anyMatch(IS_MYSQL_PROGRAM)) {
+                result.add("-p" + replacer.apply(argument.substring(2)));
+            } else if (option.matches("-u|--user") && argument.matches("[\\w.@-]+:[^$/].*")) {
+                int startIndex = argument.indexOf(':') + 1;
+                result.add(argument.substring(0, startIndex) + replacer.apply(argument.substring(startIndex)));
             } else {
-                result.add(replaceInText(argument, replacer));
+                result.add(replaceMatches(SCRIPT_PATTERNS, replaceInText(argument, replacer), replacer));
             }
             option = OPTION.matcher(argument).matches() ? argument : "";
             if (option.equals("-a") && command.getFirst().endsWith("redis-cli")) {
@@ -78,8 +100,12 @@ public final class SecretPatterns {
     }
 
     static String replaceInText(String text, UnaryOperator<String> replacer) {
+        return replaceMatches(TEXT_PATTERNS, text, replacer);
+    }
+
+    private static String replaceMatches(List<Pattern> patterns, String text, UnaryOperator<String> replacer) {
         String result = text;
-        for (Pattern pattern : TEXT_PATTERNS) {
+        for (Pattern pattern : patterns) {
             result = pattern.matcher(result).replaceAll(match -> {
                 int group = findMatchedGroup(match);
                 String value = match.group(group);

@@ -19,6 +19,12 @@ class ManifestSecretsTest {
                 "java|-Dspring.datasource.password=%s|Host",
                 "host|redis://:%s@127.0.0.1:${EFFECTCERT_PORT}",
                 "host|jdbc:postgresql://db/engine?password=%s&ssl=false",
+                "host|-p|%s",
+                "sh|-c|mkdir -p data; store -p 5432 & host -p '%s'",
+                "mysqladmin|-p%s|ping",
+                "sh|-c|mariadb-admin -u root -p%s ping",
+                "curl|-u|admin:%s",
+                "sh|-c|curl -u admin:%s 127.0.0.1",
                 "redis-cli|-a|%s|ping",
                 "sh|-c|redis-cli -p 1 -a %s ping",
                 "sh|-c|PGPASSWORD='%s' exec host --license-key %s --port 1",
@@ -36,7 +42,7 @@ class ManifestSecretsTest {
 
     @Test
     void knownIssuePasswordWithoutAnOptionNameIsPublished() {
-        assertThatThrownBy(() -> assertThat(SecretPatterns.redactCommand(List.of("host", "-p", "hunter2")))
+        assertThatThrownBy(() -> assertThat(SecretPatterns.redactCommand(List.of("host", "hunter2")))
                         .as("the command")
                         .doesNotContain("hunter2"))
                 .isInstanceOf(AssertionError.class)
@@ -48,6 +54,15 @@ class ManifestSecretsTest {
         List<String> command = List.of(
                 "--token",
                 "${EFFECTCERT_GATEWAY_TOKEN}",
+                "-p",
+                "${EFFECTCERT_PORT}",
+                "-p",
+                "5432",
+                "-p",
+                "./modules",
+                "-parallel",
+                "-u",
+                "http://127.0.0.1",
                 "--no-password",
                 "--bypass",
                 "cache",
