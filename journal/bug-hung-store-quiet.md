@@ -18,7 +18,26 @@ phase counted as a hang; only its first wait does now. And an agent that holds o
 
 **Cost.** A slow disk lengthens the window, and stalls that add up to the drain deadline give `runner_blocked`. So does a store that hangs by its own fault. The judge does not check the deduction again.
 
-**Still open.** A hung service is not seen in a cell, where an experiment can leave a request unanswered for ever, nor if no prompt shape is waiting, as under TLS or with a short request timeout. Nor is it if the store has already stalled with no idle period since (`QuietTrackerTest.knownIssueHangOfTheServiceOfACellAccruesQuiet`).
+Waits alone missed a hang in a cell, under TLS, behind a timeout that resets its connection, and after an earlier stall. The probes below find those.
 
 **A second hang.** A further independent test stopped the store twice in one quiet window, 6 s apart, and a broken engine passed: the second wait counted as the next long poll.
 The first hang is now forgotten after an idle period without one. Test: `QuietTrackerTest.shouldFindASecondHangAfterAnIdlePeriod`.
+
+## Probes
+
+**How it showed.** A developer made the stores of the cells hold a lock for 12 s of the quiet phase. An engine with a duplicate behind that lock passed.
+
+**Fix.** `LivenessMonitor` asks for positive evidence, in every deployment. If a host waits, it requests the status of an unknown workflow, which needs the store. If a service is silent, it sends it an empty
+connection, which a frozen process cannot close. Neither depends on the protocol, and a store that only holds long polls answers both. A probe counts only if the deployment answered it at the time of its controls.
+
+| Rejected by reasoning | Why |
+|---|---|
+| The status of a completed workflow | A host can cache it |
+| Status requests throughout the window | An engine would never be idle, which could hide a defect of idle connections |
+| Unread bytes in the service's sockets | A backend that waits for a lock leaves its client's last message unread |
+| Counting the waits of cells | An agent that holds only cells has no idle period in which to learn the long polls |
+
+**Tests.** `HungServiceTest`, with a lock and with a frozen store that no host is asking. **Cost:** two status requests and one connection for each deployment, and up to four probes in each `canaryLapse` of the quiet phase.
+
+**Still open.** A service that answers both probes while other requests hang is seen only by the rule for waits, and so not in a cell (`QuietTrackerTest.knownIssuePartialHangOfTheServiceOfACellAccruesQuiet`).
+Such a request looks like a long poll.

@@ -48,6 +48,7 @@ final class PhaseRunner {
     private final BypassMonitor bypassMonitor;
     private volatile Optional<String> proxyBypass = Optional.empty();
     private final Experiments experiments;
+    private volatile CompletableFuture<Boolean> phaseEnd = new CompletableFuture<>();
 
     PhaseRunner(
             RunContext context,
@@ -83,6 +84,8 @@ final class PhaseRunner {
     }
 
     void runPhase(Phase phase) {
+        phaseEnd.complete(true);
+        phaseEnd = new CompletableFuture<>();
         context.recordEvent(new PhaseStarted(phase));
         switch (phase) {
             case SERVICES -> {
@@ -116,6 +119,8 @@ final class PhaseRunner {
             }
             case QUIET -> {
                 // The gateway measures quiet from the record of this phase's start.
+                deployment.getLivenessMonitor().startProbes(phaseEnd);
+                experiments.startLivenessProbes(phaseEnd);
             }
         }
     }
@@ -176,6 +181,10 @@ final class PhaseRunner {
     }
 
     private void runControls() {
+        // The probes' connections do not pass through the proxy, so they precede the search for a bypass.
+        deployment
+                .getLivenessMonitor()
+                .calibrateProbes(proxy, context.plan().getProfile().windows().canaryLapse());
         bypassMonitor.startMonitoring(context.tasks());
         Waits.awaitResult(context.gateway().startCanaries());
         CompletableFuture<?> controlRaces = context.tasks().forkTask(this::runControlRaces);

@@ -29,6 +29,7 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -96,6 +97,9 @@ final class QuietTracker {
                 services.addIdlePeriod(mainIdleStartNs, timeNs);
             }
             case DiskStalled stall -> deductStall(stall.durationNs(), timeNs);
+            case ProbeUnanswered probe
+            when isQuietPhase && !isPastDrainDeadline && !jumpedCells.contains(cell) ->
+                deductStall(probe.durationNs(), timeNs);
             case RequestsProfiled profile -> services.addProfile(profile);
             // In a cell, an experiment can leave a request without a reply for ever.
             case ServiceDelayed delay when cell == Tenant.MAIN_DEPLOYMENT -> observeWait(delay, timeNs);

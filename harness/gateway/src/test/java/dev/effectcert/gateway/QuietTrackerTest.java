@@ -30,6 +30,7 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
@@ -130,7 +131,22 @@ class QuietTrackerTest {
     }
 
     @Test
-    void knownIssueHangOfTheServiceOfACellAccruesQuiet() {
+    void shouldAccrueNoQuietWhileAProbeOfACellIsUnanswered() {
+        assertThat(measureQuietDuringWait(new InCell(0, new ProbeUnanswered("status request", 1000))))
+                .isEqualTo(200);
+    }
+
+    @Test
+    void shouldIgnoreProbesOnceTheHostsAreStopped() {
+        tracker.observeEvent(new DrainDeadlinePassed(), 100);
+        tracker.observeEvent(new ProbeUnanswered("status request", 500), 600);
+
+        assertThat(tracker.getAccruedNs(600)).isEqualTo(500);
+    }
+
+    /** The service answers both probes, while its commits hang. */
+    @Test
+    void knownIssuePartialHangOfTheServiceOfACellAccruesQuiet() {
         long accruedNs = measureQuietDuringWait(new InCell(0, new ServiceDelayed(HOST, "commit", 100, 1000)));
 
         assertThatThrownBy(() -> assertThat(accruedNs).isEqualTo(200))

@@ -7,6 +7,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
 final class LoopbackSockets implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
     private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> activeServerPorts = ConcurrentHashMap.newKeySet();
     private final Network network;
     private final ConnectionBudget.Account connections;
 
@@ -80,6 +82,10 @@ final class LoopbackSockets implements AutoCloseable {
         return clientPorts.contains(port);
     }
 
+    boolean pollServerActivity(int port) {
+        return activeServerPorts.remove(port);
+    }
+
     private void countConnection(Channel channel) {
         connections.addConnection();
         var _ = channel.closeFuture().addListener(_ -> connections.removeConnection());
@@ -92,7 +98,13 @@ final class LoopbackSockets implements AutoCloseable {
                 .option(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .option(ChannelOption.AUTO_READ, false)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, createReadAllocator())
-                .handler(new ChannelInboundHandlerAdapter())
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object data) {
+                        activeServerPorts.add(port);
+                        context.fireChannelRead(data);
+                    }
+                })
                 .connect(NetUtil.LOCALHOST4, port);
         channels.add(connecting.channel());
         var _ = connecting.addListener(_ -> {

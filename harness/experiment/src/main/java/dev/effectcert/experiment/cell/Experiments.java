@@ -4,6 +4,7 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.run.LivenessMonitor;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentProgress;
 import dev.effectcert.experiment.scheduler.ExperimentScheduler;
@@ -35,6 +36,7 @@ public final class Experiments implements AutoCloseable {
     private final CellCapacity capacity;
     private final ExperimentScheduler scheduler;
     private final List<SupervisedCell> cells = new CopyOnWriteArrayList<>();
+    private final List<LivenessMonitor> livenessMonitors = new CopyOnWriteArrayList<>();
     private final CellPool pool;
     private final SortedSet<Integer> droppedAgents = new ConcurrentSkipListSet<>();
     private volatile @Nullable CompletableFuture<?> backgroundJobs;
@@ -134,6 +136,11 @@ public final class Experiments implements AutoCloseable {
         return List.copyOf(droppedAgents);
     }
 
+    /** Probes each running cell until {@code stopRequest} completes. */
+    public void startLivenessProbes(CompletableFuture<?> stopRequest) {
+        livenessMonitors.forEach(monitor -> monitor.startProbes(stopRequest));
+    }
+
     public List<Host> listHosts() {
         return cells.stream().flatMap(cell -> cell.listRunningHosts().stream()).toList();
     }
@@ -164,15 +171,12 @@ public final class Experiments implements AutoCloseable {
     private synchronized SupervisedCell createCell() {
         int number = cells.size() * context.share().run().agentCount()
                 + context.share().agentIndex();
-        cells.add(new SupervisedCell(
-                context.plan(),
-                context.tasks(),
-                tasks -> new ProcessCell(
-                        number,
-                        context,
-                        proxy,
-                        context.createLauncher(directory, sandbox, ProcessCell.HOST_COUNT),
-                        tasks)));
+        cells.add(new SupervisedCell(context.plan(), context.tasks(), tasks -> {
+            ProcessCell cell = new ProcessCell(
+                    number, context, proxy, context.createLauncher(directory, sandbox, ProcessCell.HOST_COUNT), tasks);
+            livenessMonitors.add(cell.getDeployment().getLivenessMonitor());
+            return cell;
+        }));
         return cells.getLast();
     }
 }

@@ -119,6 +119,9 @@ final class ProcessCell implements Cell, AutoCloseable {
         CellControls controls = new CellControls();
         setListener(controls);
         controls.runControls(workflows, deployment, getManifest().timings(), this::finishWorkflows);
+        deployment
+                .getLivenessMonitor()
+                .calibrateProbes(proxy, plan.getProfile().windows().canaryLapse());
     }
 
     /** Kills the processes ahead of the seal. */

@@ -32,6 +32,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     private final DeploymentContext context;
     private final LinkRoutes remoteRoutes;
     private final EngineLauncher launcher;
+    private final LivenessMonitor livenessMonitor;
     private final List<Service> services = new CopyOnWriteArrayList<>();
     private final SortedMap<Integer, Host> hosts = new ConcurrentSkipListMap<>();
 
@@ -40,6 +41,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         this.context = context;
         this.launcher = launcher;
         this.remoteRoutes = remoteRoutes;
+        livenessMonitor = new LivenessMonitor(context, this);
     }
 
     /** Starts the services in manifest order. */
@@ -74,6 +76,10 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
             starts.release();
             Waits.awaitResult(start);
         });
+    }
+
+    public LivenessMonitor getLivenessMonitor() {
+        return livenessMonitor;
     }
 
     public List<Service> getServices() {

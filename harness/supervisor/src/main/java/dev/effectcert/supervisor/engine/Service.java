@@ -14,6 +14,8 @@ import dev.effectcert.supervisor.task.Waits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,6 +71,28 @@ public final class Service extends Supervisor {
         return spec.name();
     }
 
+    /**
+     * Sends end of file on a new connection, and returns whether the service greets or closes it within {@code timeout}.
+     * The kernel accepts a connection for a process that hangs, but does neither.
+     */
+    public boolean answersEmptyConnection(Duration timeout) {
+        int timeoutMs = Math.toIntExact(timeout.toMillis());
+        try (SocketChannel channel = launcher.getNetwork().openSocket()) {
+            Socket socket = channel.socket();
+            socket.connect(getAddress(), timeoutMs);
+            socket.setSoTimeout(timeoutMs);
+            try {
+                socket.shutdownOutput();
+                var _ = socket.getInputStream().read();
+            } catch (SocketException _) {
+                // Some servers close with a reset.
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     @Override
     protected EngineCommand prepareStart(int incarnation) {
         recorder.recordEvent(new ServiceStarting(getName()));
@@ -106,10 +130,13 @@ public final class Service extends Supervisor {
         return new EngineCommand(processName, spec.image(), command, spec.environment(), variables);
     }
 
+    private InetSocketAddress getAddress() {
+        return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), getPort());
+    }
+
     private boolean acceptsConnection() {
         try (SocketChannel channel = launcher.getNetwork().openSocket()) {
-            channel.socket()
-                    .connect(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), getPort()), CONNECT_TIMEOUT_MS);
+            channel.socket().connect(getAddress(), CONNECT_TIMEOUT_MS);
             return true;
         } catch (IOException e) {
             return false;
