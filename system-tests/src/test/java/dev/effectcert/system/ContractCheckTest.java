@@ -111,6 +111,42 @@ class ContractCheckTest {
     }
 
     @Test
+    void shouldTellTheHostsHowManyItStarts() throws Exception {
+        writeManifest("echo count $EFFECTCERT_HOST_COUNT");
+
+        assertThat(runFailingCheck("engine.yaml")).contains("count 2");
+    }
+
+    @Test
+    void shouldAcceptConnectionOwnershipWithASessionThatARestartAlsoCloses() throws Exception {
+        copyPythonExample();
+        Path source = directory.resolve("engine.py");
+        // The store closes a silent connection, and each host keeps one busy.
+        Files.writeString(
+                source,
+                Files.readString(source)
+                        .replace(
+                                "do_GET = do_POST", "do_GET = do_POST; timeout = 1 if sys.argv[1] == 'store' else None")
+                        .replace("def run_host() -> None:", """
+                                def keep_session():
+                                    session = HTTPConnection("127.0.0.1", int(os.environ[STORE_LINK]))
+                                    while not time.sleep(0.05):
+                                        try:
+                                            session.request("POST", "/get_progress", '{"id": "", "epoch": 0}')
+                                            session.getresponse().read()
+                                        except (OSError, HTTPException):
+                                            session.close()
+                                def run_host():
+                                    start_thread(keep_session)"""));
+        Files.writeString(
+                directory.resolve("engine.yaml"),
+                Files.readString(CommandProcess.LAUNCHER.resolveSibling("engines/python-example/engine.yaml"))
+                        + "ownership: connection");
+
+        assertThat(runCommand(directory, "check engine.yaml", 0).readStdout()).contains("ok       ownership");
+    }
+
+    @Test
     void shouldNameAHostThatBypassesTheProxy() throws Exception {
         copyPythonExample();
         Files.writeString(directory.resolve("engine.yaml"), """

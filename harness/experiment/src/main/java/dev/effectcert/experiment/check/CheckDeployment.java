@@ -60,7 +60,7 @@ final class CheckDeployment implements AutoCloseable {
                 (eventLoop, _) -> log.openWriter(eventLoop));
         gateway.listenInNetwork(sandbox.getNetwork());
         context = new RunContext(share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx);
-        deployment = context.createMainDeployment(directory, sandbox);
+        deployment = context.createMainDeployment(directory, sandbox, HOSTS.size());
         proxy = context.openProxy(deployment, new JsonClient(vertx, credentials), Duration.ZERO);
     }
 

@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.check;
 
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.experiment.check.PartResult.State;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.manifest.Capability;
@@ -11,6 +12,7 @@ import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +29,7 @@ public final class ContractCheck {
     private final Consumer<PartResult> listener;
     private final Set<String> passedParts = new HashSet<>(Set.of("manifest"));
     private boolean hasFailed;
+    private List<ConnectionClosed> faultFreeClosures = List.of();
 
     private ContractCheck(EventLog log, CheckHooks hooks, CheckDeployment deployment, Consumer<PartResult> listener) {
         this.log = log;
@@ -98,13 +101,14 @@ public final class ContractCheck {
         new CapabilityChecks(plan.getManifest(), driver, hooks)
                 .listParts()
                 .forEach((part, check) -> runPart(part, "gate", check));
+        faultFreeClosures = log.listClosures();
         runPart("host-restart", "status", () -> workflows.checkRestart(deployment::restartHosts));
         runPart("execution-id", "gate", () -> steps.checkExecutionId(deployment::restartHosts));
         runPart("service-restart", "host-restart", () -> workflows.checkRestart(deployment::restartServices));
     }
 
     private String measureTimings() {
-        TimingChecks timings = new TimingChecks(deployment, driver, log, hooks);
+        TimingChecks timings = new TimingChecks(deployment, driver, log, hooks, faultFreeClosures);
         runMeasurement("ack-timeout", timings::checkAckTimeout);
         runMeasurement("takeover", timings::checkTakeover);
         runMeasurement("ownership", timings::checkOwnership);

@@ -3,6 +3,7 @@ package dev.effectcert.experiment.check;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.witness.writer.EvidenceWriter;
 import io.vertx.core.Context;
 import java.util.List;
@@ -23,6 +24,14 @@ final class EventLog {
                 "The hosts sent about " + MAX_EVENTS
                         + " requests for a few steps. Stop sending after a 204 or a 4xx status.");
         return events.stream().filter(type::isInstance).map(type::cast);
+    }
+
+    /** Unlike {@link #streamEvents}, it does not fail once the log is full. */
+    List<ConnectionClosed> listClosures() {
+        return events.stream()
+                .filter(ConnectionClosed.class::isInstance)
+                .map(ConnectionClosed.class::cast)
+                .toList();
     }
 
     EvidenceWriter openWriter(Context context) {

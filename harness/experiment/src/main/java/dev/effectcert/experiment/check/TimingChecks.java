@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the engine's timings under one fault each, for a {@link TimingReview}. The checking thread owns it. */
@@ -35,12 +36,19 @@ final class TimingChecks {
     private final Manifest manifest;
     private final Timings declared;
     private final TimingReview review;
+    private final List<ConnectionClosed> faultFreeClosures;
     private @Nullable Recovery crashTakeover;
 
     /** A workflow whose first step waits at its gate on {@code owner}. */
     private record HeldStep(TestWorkflow workflow, Sender owner, Stopwatch sinceSubmission) {}
 
-    TimingChecks(CheckDeployment deployment, CheckDriver driver, EventLog log, CheckHooks hooks) {
+    TimingChecks(
+            CheckDeployment deployment,
+            CheckDriver driver,
+            EventLog log,
+            CheckHooks hooks,
+            List<ConnectionClosed> faultFreeClosures) {
+        this.faultFreeClosures = faultFreeClosures;
         this.deployment = deployment;
         this.driver = driver;
         this.log = log;
@@ -199,9 +207,11 @@ final class TimingChecks {
                 : Optional.empty();
     }
 
-    /** A close that the other hosts get too, after the same request, is the routine end of a stream. */
+    /** A close that the other hosts get too, after the same request and not from a restart, is the routine end of a stream. */
     private boolean hasLostConnection(Sender owner, long earlierClosureCount) {
-        Set<String> routineShapes = log.streamEvents(ConnectionClosed.class)
+        Set<String> routineShapes = Stream.concat(
+                        faultFreeClosures.stream(),
+                        log.streamEvents(ConnectionClosed.class).skip(earlierClosureCount))
                 .filter(closure -> !closure.sender().equals(owner))
                 .map(TimingChecks::getRequestShape)
                 .collect(Collectors.toSet());

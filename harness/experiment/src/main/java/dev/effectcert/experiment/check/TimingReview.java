@@ -60,7 +60,8 @@ final class TimingReview {
     /** The owner of a step was killed and stayed down. {@code takeover} is null if no other host took the step. */
     void reviewCrash(@Nullable Recovery takeover) {
         if (takeover == null) {
-            if (declared.takeoverTimeout() != null) {
+            // Without services, the killed host may have been the only one to store the workflow.
+            if (declared.takeoverTimeout() != null && hasServices) {
                 takeoverTimeout = null;
                 hasConnectionOwnership = false;
                 addProblem("No host took over the step of a killed host, although the manifest declares a takeover.");

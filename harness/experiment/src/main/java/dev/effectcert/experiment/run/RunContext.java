@@ -7,6 +7,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.LinkSettings;
 import dev.effectcert.proxy.monitor.ClaimShapes;
@@ -45,9 +46,14 @@ public record RunContext(
 
     /** Creates this agent's part of the main deployment, and starts no process. */
     public Deployment createMainDeployment(RunDirectory directory, Sandbox sandbox) {
+        return createMainDeployment(directory, sandbox, plan.getProfile().hosts());
+    }
+
+    /** {@code hostCount} is the size of the deployment that its processes are told. */
+    public Deployment createMainDeployment(RunDirectory directory, Sandbox sandbox, int hostCount) {
         return new Deployment(
                 describeDeployment("", gateway, tasks),
-                createLauncher(directory, sandbox, plan.getProfile().hosts()),
+                createLauncher(directory, sandbox, hostCount),
                 new RemoteRoutes(share, plan.getGroups()));
     }
 
@@ -62,7 +68,12 @@ public record RunContext(
     }
 
     public EngineLauncher createLauncher(RunDirectory directory, Sandbox sandbox, int hostCount) {
-        return new EngineLauncher(share.buildDirectory(), directory, sandbox, hostCount);
+        return new EngineLauncher(
+                share.buildDirectory(),
+                directory,
+                sandbox,
+                hostCount,
+                () -> ManifestSecrets.fromManifest(plan.getManifest()));
     }
 
     public DeploymentContext describeDeployment(

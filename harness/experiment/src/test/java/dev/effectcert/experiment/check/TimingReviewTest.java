@@ -54,6 +54,18 @@ class TimingReviewTest {
     }
 
     @Test
+    void shouldKeepTheTakeoverOfAnEngineWhoseHostsStoreItsWorkflows() throws IOException {
+        TimingReview review = new TimingReview(Manifests.load(Files.writeString(
+                directory.resolve("engine.yaml"),
+                "name: engine\nguarantee: effectively-once\nhost: {command: [host]}\n"
+                        + formatDeclaration("lease", "2s"))));
+
+        review.reviewCrash(null);
+
+        assertThat(review.drainProblems()).isEmpty();
+    }
+
+    @Test
     void shouldAcceptConnectionOwnershipIfTheServiceDisconnectsAPausedOwner() throws IOException {
         TimingReview review = createReview(formatDeclaration("connection", "2s"));
 

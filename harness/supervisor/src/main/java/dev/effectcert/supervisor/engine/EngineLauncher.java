@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The only class that starts an engine's code. Closing it kills every process that it started. Thread-safe. */
@@ -32,11 +33,19 @@ public final class EngineLauncher implements AutoCloseable {
     private final RunDirectory runDirectory;
     private final Sandbox sandbox;
     private final int hostCount;
+    private final Supplier<ManifestSecrets> secretsFactory;
     private final Set<ProcessGroup> processes = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ProcessClocks clocks;
     private volatile boolean closed;
 
-    public EngineLauncher(Path buildDirectory, RunDirectory runDirectory, Sandbox sandbox, int hostCount) {
+    /** {@code secretsFactory} collects the secrets of the whole manifest, since any process can print any of them. */
+    public EngineLauncher(
+            Path buildDirectory,
+            RunDirectory runDirectory,
+            Sandbox sandbox,
+            int hostCount,
+            Supplier<ManifestSecrets> secretsFactory) {
+        this.secretsFactory = secretsFactory;
         this.sandbox = sandbox;
         this.buildDirectory = buildDirectory;
         this.runDirectory = runDirectory;
@@ -107,8 +116,7 @@ public final class EngineLauncher implements AutoCloseable {
     /** The message becomes evidence, and any environment value may be a password. */
     private ManifestSecrets collectSecrets(EngineCommand command) {
         Map<String, String> variables = createVariables(command);
-        ManifestSecrets secrets = new ManifestSecrets();
-        secrets.addCommand(command.command());
+        ManifestSecrets secrets = secretsFactory.get();
         command.environment()
                 .forEach((key, value) -> secrets.addVariable(key, Placeholders.expandText(value, variables)));
         secrets.addVariable(

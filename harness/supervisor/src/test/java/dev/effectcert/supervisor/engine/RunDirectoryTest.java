@@ -3,6 +3,7 @@ package dev.effectcert.supervisor.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -67,7 +68,8 @@ class RunDirectoryTest {
                 Map.of("URL", "pg://u:s3cret@db:${EFFECTCERT_PORT}", "PASSWORD", "s3cret", "DEBUG", "1", "EMPTY", ""),
                 Map.of("EFFECTCERT_PORT", "5432", "EFFECTCERT_GATEWAY_TOKEN", "t0k"));
 
-        try (EngineLauncher launcher = new EngineLauncher(root, directory, Sandbox.UNCONFINED, 1)) {
+        try (EngineLauncher launcher =
+                new EngineLauncher(root, directory, Sandbox.UNCONFINED, 1, ManifestSecrets::new)) {
             assertThat(launcher.createStartException(command, "exited"))
                     .hasMessageEndingWith(
                             "Error: ${URL} refused ${PASSWORD}, code 11, token ${EFFECTCERT_GATEWAY_TOKEN}");

@@ -12,6 +12,7 @@ import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.BuiltInService;
 import dev.effectcert.protocol.manifest.ServiceSpec;
+import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import dev.effectcert.supervisor.task.TaskScope;
 import java.io.IOException;
@@ -39,6 +40,7 @@ class SupervisorTest {
     Path root;
 
     private final FakeRecorder recorder = new FakeRecorder();
+    private final ManifestSecrets secrets = new ManifestSecrets();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final TaskScope tasks = new TaskScope(failure::complete);
     private RunDirectory directory;
@@ -62,6 +64,30 @@ class SupervisorTest {
         assertThat(recorder.events)
                 .hasSize(2 * Supervisor.MAX_START_ATTEMPTS)
                 .containsOnly(STARTING, new ServiceExited("store", 7));
+    }
+
+    @Test
+    void shouldNotQuoteAPasswordOfAnotherCommand() {
+        secrets.addCommand(List.of("check", "--password", "hunter2"));
+        createService("printf 'refused hunter%s' 2", List.of(), 30);
+
+        assertThatThrownBy(service::ensureRunning)
+                .hasMessageContaining("refused (redacted)")
+                .hasMessageNotContaining("hunter2");
+    }
+
+    @Test
+    void shouldTellAPausedServiceFromAnIdleOne() {
+        createService(
+                "perl -MIO::Socket -e '$s = IO::Socket::INET->new(LocalAddr => q(127.0.0.1:${EFFECTCERT_PORT}), Listen => 9);"
+                        + " while ($c = $s->accept) { <$c>; close $c }'",
+                List.of(),
+                30);
+        service.ensureRunning();
+
+        assertThat(service.answersEmptyConnection(Duration.ofSeconds(30))).isTrue();
+        assertThat(service.getIncarnation().pauseProcess()).isTrue();
+        assertThat(service.answersEmptyConnection(Duration.ofMillis(100))).isFalse();
     }
 
     @Test
@@ -164,7 +190,7 @@ class SupervisorTest {
 
     private void createService(ServiceSpec spec) {
         directory = new RunDirectory(root.resolve("run"));
-        launcher = new EngineLauncher(root, directory, Sandbox.UNCONFINED, 8);
+        launcher = new EngineLauncher(root, directory, Sandbox.UNCONFINED, 8, () -> secrets);
         service = new Service("", spec, List.of(), launcher, tasks, recorder);
     }
 
