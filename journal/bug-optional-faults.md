@@ -25,13 +25,26 @@ Those sequences are optional again: `shouldNotRequireSequenceThatNeedsASuccessor
 
 **Cost.** One more attempt for each optional experiment whose point is missed.
 
+## What the lab alone could drop (D12, D14, J22)
+
+| Before | Now | Test in `ExperimentJudgeTest` |
+|---|---|---|
+| A stall used up one of an optional experiment's two attempts, and an unfinished attempt counted as undisturbed. In one certification, 6 of the 33 experiments that missed a point landed at the second attempt | It needs two undisturbed attempts, in the scheduler and in the judge | `shouldNotPassIfTheLabLeftAnOptionalExperimentOnlyOneAttempt`, and `ExperimentSchedulerTest.shouldNotCountDisturbedAttemptAtOptionalExperiment` |
+| A build that a clock fault fails was certified on an agent without libfaketime, and a replay there confirmed its fix | Both are `runner_blocked`. `effectcert run` refuses a certifying profile at once | `shouldNeitherCertifyNorConfirmAFixWithoutLibfaketime`, and `PreflightTest` |
+| The judge trusted the plan | Without a filter or a sample, each traced point of the plain workflow needs a planned single fault | `shouldNotPassIfThePlanOmitsATracedPoint` |
+| No sequence of an error, a slow step and a crash was required, since a host may exit upon any error | Those that begin at the first gate and put no host under a fault are. The third point is waived only if a host did exit by itself | `shouldWaiveAThirdPointOnlyIfAHostExitedByItself` |
+
+With the newly required experiments selected, the `effectively-once` variant, `correct-crash-only`, `base-outbox`, the engine that is ready 8 s late and db-scheduler passed.
+
+**Cost.** A certifying run needs libfaketime on every agent.
+
 **Open.** `EnumeratorTest.knownIssuePassDoesNotNeedEveryFault` shows the first three.
 
 | Still optional | Why requiring it is wrong |
 |---|---|
 | Faults at background or unreadable messages | They blocked a correct engine when they were required (80fde609) |
 | The other points after a fault | Four correct blind engines ran all sequences, and each missed some twice. An `at-most-once` one has no second execution, a draining host ran the next step itself, and a dropped renewal came after the next gate |
-| Clock faults | No Go program reads the shifted clock, so none could pass. Nor could any engine on an agent without libfaketime |
+| Clock faults | No Go program reads the shifted clock, so none could pass. A profile that does not certify also passes without libfaketime, and its certificate says so |
 | An action with nothing to act on, twice | A host without a connection cannot have one reset |
 
-The judge does not enumerate again, so that a bundle needs no later planner. The audit checks the planner instead.
+The judge does not enumerate again, so that a bundle needs no later planner. It therefore misses an omitted action at a point that has others.

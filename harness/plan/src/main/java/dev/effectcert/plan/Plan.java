@@ -165,7 +165,7 @@ public final class Plan {
 
     /** Also compares the profile with today's {@code certification}, which may be stronger than it was when the run was planned. */
     public boolean isStillCertifying() {
-        return isCertifying() && ProfileStrength.isAtLeast(profile, Profiles.load(Profiles.CERTIFICATION));
+        return isCertifying() && ProfileStrength.isCertifying(profile);
     }
 
     public List<HostGroup> getGroups() {

@@ -8,7 +8,7 @@ record PlanSettings(
         boolean certifying, Thresholds thresholds, Payloads.Settings payloads, SortedSet<Integer> gatedSteps) {
     static PlanSettings derive(long seed, Profile profile, Manifest manifest, SortedSet<Integer> gatedSteps) {
         return new PlanSettings(
-                ProfileStrength.isAtLeast(profile, Profiles.load(Profiles.CERTIFICATION)),
+                ProfileStrength.isCertifying(profile),
                 Thresholds.derive(profile.windows(), manifest.timings()),
                 Payloads.Settings.derive(seed, profile.load()),
                 gatedSteps);

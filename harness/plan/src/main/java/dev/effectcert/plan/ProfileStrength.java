@@ -5,7 +5,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Compares profiles. A larger count can dilute another, so counts are compared in proportion too. */
-final class ProfileStrength {
+public final class ProfileStrength {
     private static final List<ToLongFunction<Profile>> STRONGER_WHEN_HIGHER = List.of(
             Profile::hosts,
             profile -> profile.races().lockstep(),
@@ -72,6 +72,10 @@ final class ProfileStrength {
     }
 
     private ProfileStrength() {}
+
+    public static boolean isCertifying(Profile profile) {
+        return isAtLeast(profile, Profiles.load(Profiles.CERTIFICATION));
+    }
 
     static boolean isAtLeast(Profile profile, Profile baseline) {
         return STRONGER_WHEN_HIGHER.stream()

@@ -68,7 +68,7 @@ public enum Reason {
             "A step ran again, and a stall or a late ack of the lab may have cost an execution its step.",
             "Run again with the same seed, on a machine with more idle cores."),
     EXPERIMENT_DISTURBED(
-            RUNNER_BLOCKED, "The harness stalled during every attempt at an experiment.", Advice.RUN_AGAIN),
+            RUNNER_BLOCKED, "The harness stalled during too many attempts at an experiment.", Advice.RUN_AGAIN),
     LIMIT_EXCEEDED(
             UNOBSERVABLE,
             "The engine was stopped, because it exceeded a resource limit of the lab.",

@@ -3,6 +3,7 @@ package dev.effectcert.verdict;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,20 +21,28 @@ import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -74,6 +83,28 @@ class ExperimentJudgeTest {
     @ParameterizedTest
     @CsvSource({"true, true", "false,"})
     void shouldReportAnUntestedDrainIfTheStoppedHostExitedAtItsGate(boolean exitsAtGate, Boolean expected) {
+        stopHost(exitsAtGate);
+
+        assertThat(history.judgeRun().coverage().experiments().drainUntested()).isEqualTo(expected);
+    }
+
+    /** An engine with a broken drain leaves these records if its adapter never calls it, and so does a crash-only engine. */
+    @Test
+    void knownIssueRunPassesWithAnUntestedDrain() {
+        stopHost(/* exitsAtGate= */ true);
+        cell.addEvents(new HostStarting(History.RESTARTED_A), new HostReady(History.RESTARTED_A), new FaultHealed(0))
+                .startExperiment(SINGLE)
+                .submitAgain(0)
+                .sendEffect(B, "first")
+                .endExperiment();
+        Verdict verdict = history.judgeRun();
+
+        assertThat(verdict.coverage().experiments().drainUntested()).isTrue();
+        assertThatThrownBy(() -> assertThat(verdict.outcome()).isNotEqualTo(Outcome.PASS))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private void stopHost(boolean exitsAtGate) {
         Fault stop =
                 new Fault(0, Fault.Kind.STOP, Fault.Anchor.AFTER_CLAIM, Fault.Role.EXECUTOR, 0, 0, List.of(0), null, 0);
         Event exit = new HostExited(A, 0, true);
@@ -84,8 +115,6 @@ class ExperimentJudgeTest {
                 .addEvents(exitsAtGate ? exit : opening, exitsAtGate ? opening : exit, new FaultLanded(0, true))
                 .sendEffect(B, "successor")
                 .endExperiment();
-
-        assertThat(history.judgeRun().coverage().experiments().drainUntested()).isEqualTo(expected);
     }
 
     @Test
@@ -240,6 +269,36 @@ class ExperimentJudgeTest {
                         new Coverage.ClockFault(ActionKind.JUMP_ALL_CLOCKS, 0, "no such experiment was planned"));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "certification, false, libfaketime is not installed on the agent, true",
+        "certification, false, host-0 did not load libfaketime, false",
+        "thorough, false, libfaketime is not installed on the agent, false",
+        "thorough, true, libfaketime is not installed on the agent, true"
+    })
+    void shouldNeitherCertifyNorConfirmAFixWithoutLibfaketime(
+            String profile, boolean isReplay, String cause, boolean expectsBlock) {
+        Experiment skew = CellScript.createExperiment(ActionKind.SKEW_CLOCK_AHEAD);
+        startSingle().endExperiment();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cell.startExperiment(skew)
+                    .applyAction(0, new ClockShiftMissed(cause), new ActionInapplicable(0, ""))
+                    .sendEffect(A, "first")
+                    .endExperiment();
+        }
+        ObjectNode description = Json.MAPPER.valueToTree(history.run);
+        description.putPOJO("profile", Profiles.load(profile));
+        RunDescription run =
+                Json.decode(Json.encode(description), RunDescription.class).withReplay(isReplay ? skew : null);
+
+        JudgedCells cells = ExperimentJudge.judgeCells(
+                new MemoryEvidence(run, history.plan, history.toEvidence().streams()));
+
+        assertThat(cells.findings())
+                .map(row -> row.finding().reason())
+                .isEqualTo(expectsBlock ? List.of(Reason.PLAN_INCOMPLETE) : List.of());
+    }
+
     @Test
     void shouldNotPassWithoutTrace() {
         startSingle().endExperiment();
@@ -249,6 +308,17 @@ class ExperimentJudgeTest {
 
         otherCell.addEvents(new TraceFailed(base, "no gate entry"));
         assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_NOT_LANDED);
+    }
+
+    @Test
+    void shouldNotPassIfThePlanOmitsATracedPoint() {
+        Experiment base = SINGLE.withInjections(List.of());
+        startSingle().endExperiment();
+        cell.addEvents(new WorkflowTraced(new Trace(base, List.of(Point.atStep(Point.Kind.GATE, 0)), true, false)));
+        assertThat(history.judgeReasons()).isEmpty();
+
+        cell.addEvents(new WorkflowTraced(new Trace(base, List.of(Point.COMPLETION), true, false)));
+        assertReason(Requirement.SINGLE_EFFECT, Reason.PLAN_INCOMPLETE);
     }
 
     @Test
@@ -401,6 +471,47 @@ class ExperimentJudgeTest {
                 .endExperiment();
 
         assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_NOT_LANDED);
+    }
+
+    @Test
+    void shouldNotPassIfTheLabLeftAnOptionalExperimentOnlyOneAttempt() {
+        Experiment optional = CellScript.createExperiment(ActionKind.HOLD_STEP);
+        startSingle().endExperiment();
+        cell.startExperiment(optional).sendEffect(A, "first").endExperiment().advanceTime(1000);
+        cell.startExperiment(optional)
+                .addAgentEvents(new AgentStalled(STALL_NS))
+                .sendEffect(A, "first")
+                .endExperiment();
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_DISTURBED);
+
+        cell.startExperiment(optional).sendEffect(A, "first").endExperiment();
+        assertThat(history.judgeReasons()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldWaiveAThirdPointOnlyIfAHostExitedByItself(boolean exits) {
+        Experiment sequence =
+                CellScript.createExperiment(ActionKind.SUBMIT_AGAIN, ActionKind.SUBMIT_AGAIN, ActionKind.CRASH_HOST);
+        startSingle().endExperiment().requireExperiments(sequence);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            Sender restarted = new Sender(B.host(), attempt + 2);
+            Event[] restart = {
+                new HostExited(new Sender(B.host(), attempt + 1), 1, false),
+                new HostStarting(restarted),
+                new HostReady(restarted)
+            };
+            cell.startExperiment(sequence)
+                    .submitAgain(0)
+                    .addEvents(exits ? restart : new Event[0])
+                    .submitAgain(1)
+                    .sendEffect(A, "first")
+                    .endExperiment();
+        }
+
+        assertThat(ExperimentJudge.judgeCells(history.toEvidence()).findings())
+                .map(row -> row.finding().reason())
+                .isEqualTo(exits ? List.of() : List.of(Reason.EXPERIMENT_NOT_LANDED));
     }
 
     @Test

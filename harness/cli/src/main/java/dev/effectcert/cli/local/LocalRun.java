@@ -27,6 +27,7 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.report.SigningKey;
+import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.verdict.Requirement;
@@ -92,6 +93,8 @@ public final class LocalRun {
                 .withCellAgents(size.agentCount() - Math.max(1, plan.getGroups().size()));
         if (replay == null) {
             Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
+            Preflight.checkClockLibrary(
+                    plan.getProfile(), Libfaketime.findLibrary().isPresent());
         }
         try (var _ = OutputDirectories.claimDirectory(outputDirectory)) {
             Files.writeString(outputDirectory.resolve(MANIFEST_PATH_FILE), manifestFile.toAbsolutePath() + "\n");

@@ -5,6 +5,7 @@ import dev.effectcert.cli.EnvironmentException;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.ProfileStrength;
 import dev.effectcert.supervisor.Machine;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -43,6 +44,15 @@ final class Preflight {
                 Machine.CURRENT.measureAvailableBytes(),
                 Files.getFileStore(existing).getUsableSpace(),
                 system.getMaxFileDescriptorCount());
+    }
+
+    /** Without the library, the judge would end a certifying run as {@code runner_blocked}. */
+    static void checkClockLibrary(Profile profile, boolean isInstalled) {
+        if (!isInstalled && ProfileStrength.isCertifying(profile)) {
+            throw new EnvironmentException(
+                    "profile %s needs libfaketime for its clock faults; install it (apt-get install libfaketime), or use --profile thorough"
+                            .formatted(profile.name()));
+        }
     }
 
     static void checkResources(Profile profile, LabSize size, Resources available) {

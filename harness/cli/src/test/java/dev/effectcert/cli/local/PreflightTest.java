@@ -30,6 +30,17 @@ class PreflightTest {
     }
 
     @Test
+    void shouldNeedLibfaketimeOnlyForACertifyingProfile() {
+        Profile certification = Profiles.load(Profiles.CERTIFICATION);
+        Preflight.checkClockLibrary(certification, /* isInstalled= */ true);
+        Preflight.checkClockLibrary(Profiles.load(Profiles.THOROUGH), /* isInstalled= */ false);
+
+        assertThatThrownBy(() -> Preflight.checkClockLibrary(certification, /* isInstalled= */ false))
+                .isInstanceOf(EnvironmentException.class)
+                .hasMessageContaining("apt-get install libfaketime");
+    }
+
+    @Test
     void shouldAdmitQuickProfileOnSmallMachine() {
         Preflight.Resources available = new Preflight.Resources(2 * GIB, GIB, 1024);
 

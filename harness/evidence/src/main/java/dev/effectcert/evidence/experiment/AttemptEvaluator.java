@@ -20,6 +20,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -101,7 +102,10 @@ final class AttemptEvaluator {
                 .dropWhile(record -> !(record.event() instanceof PointReached point && point.injection() == index))
                 .toList();
         if (sincePoint.isEmpty()) {
-            return Status.POINT_NOT_REACHED;
+            // A host may exit upon an error, and pass a third point before it is ready again.
+            return index >= 2 && hasEvent(event -> event instanceof HostExited exit && !exit.requested())
+                    ? Status.INAPPLICABLE
+                    : Status.POINT_NOT_REACHED;
         }
         if (hasEvent(event -> event instanceof ActionInapplicable inapplicable && inapplicable.injection() == index)) {
             return Status.INAPPLICABLE;

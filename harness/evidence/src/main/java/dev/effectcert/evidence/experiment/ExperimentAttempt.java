@@ -6,7 +6,9 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.plan.experiment.Experiment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One run of an experiment on a cell, and whether it landed. The scheduler retries by this status and the judge counts
@@ -18,6 +20,8 @@ import java.util.List;
 public record ExperimentAttempt(Experiment experiment, Status status, String cause, List<EvidenceRecord> records) {
     /** An action may meet no traffic by chance, so an experiment is waived only after this many inapplicable attempts. */
     public static final int MIN_INAPPLICABLE_COUNT = 2;
+    /** A point may be missed by chance too, so an optional experiment is given up only after this many undisturbed attempts. */
+    public static final int MIN_UNDISTURBED_COUNT = 2;
 
     public enum Status {
         /** Every point was reached, every action left its own record, and no noise touched the attempt. */
@@ -32,6 +36,10 @@ public record ExperimentAttempt(Experiment experiment, Status status, String cau
 
         public boolean needsRetry() {
             return this != LANDED && this != INAPPLICABLE;
+        }
+
+        public boolean isDisturbed() {
+            return this == LAB_NOISE || this == ENGINE_NOISE || this == UNFINISHED;
         }
     }
 
@@ -60,6 +68,15 @@ public record ExperimentAttempt(Experiment experiment, Status status, String cau
         return windows.stream()
                 .map(window -> new AttemptEvaluator(window).evaluateAttempt(noise))
                 .toList();
+    }
+
+    /** Returns the kind of noise among {@code cellRecords} that ended after {@code startNs}. The lab's takes precedence. */
+    public static Optional<Status> findNoise(List<EvidenceRecord> cellRecords, Duration stallThreshold, long startNs) {
+        return cellRecords.stream()
+                .filter(record -> record.timeNs() > startNs)
+                .flatMap(record -> NoisePeriod.findNoise(record, stallThreshold).stream())
+                .map(NoisePeriod::status)
+                .min(Comparator.naturalOrder());
     }
 
     public boolean needsRetry() {

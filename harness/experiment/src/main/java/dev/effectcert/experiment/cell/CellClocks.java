@@ -4,6 +4,7 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.experiment.run.Host;
+import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.engine.Supervisor;
@@ -42,7 +43,7 @@ record CellClocks(@Nullable ProcessClocks clocks, Recorder recorder) {
         if (clocks == null) {
             return Optional.of(
                     Libfaketime.findLibrary().isEmpty()
-                            ? "libfaketime is not installed on the agent"
+                            ? ClockMode.MISSING_LIBRARY
                             : "the engine does not work with libfaketime preloaded");
         }
         Optional<String> unreachable = findProcess(

@@ -34,7 +34,6 @@ public final class ExperimentScheduler implements JobSource {
 
     private static final int MAX_TRACE_ATTEMPTS = 3;
     private static final int MAX_REQUIRED_ATTEMPTS = 6;
-    private static final int MAX_OPTIONAL_ATTEMPTS = 2;
     // A record must fit a batch of the witness.
     private static final int EXPERIMENTS_PER_RECORD = 32;
     private static final Reply FINISHED = new Reply(List.of(), 0, true);
@@ -59,6 +58,7 @@ public final class ExperimentScheduler implements JobSource {
 
         boolean isRequired;
         int attemptCount;
+        int undisturbedCount;
 
         @Nullable
         JobResult lastResult;
@@ -118,6 +118,7 @@ public final class ExperimentScheduler implements JobSource {
             boolean hasLostResult = state.inapplicableAgents.removeAll(Set.of(agent)) && !unfinishedJobs.contains(job);
             if ((hasLostResult || state.agent == agent) && (!job.traced() || !tracedBases.contains(job.experiment()))) {
                 state.attemptCount = 0;
+                state.undisturbedCount = 0;
                 queueJob(job, state);
             }
         });
@@ -164,6 +165,7 @@ public final class ExperimentScheduler implements JobSource {
         JobState state = states.computeIfAbsent(job, _ -> new JobState());
         if (result.duration().isZero()) {
             state.inapplicableAgents.remove(Integer.valueOf(agent));
+            state.undisturbedCount = Math.max(0, state.undisturbedCount - 1);
             if (unfinishedJobs.contains(job)) {
                 return;
             }
@@ -171,6 +173,9 @@ public final class ExperimentScheduler implements JobSource {
             queue.addDuration(job, result.duration());
         }
         unfinishedJobs.remove(job);
+        if (!result.status().isDisturbed()) {
+            state.undisturbedCount++;
+        }
         if (result.status() == Status.INAPPLICABLE) {
             state.inapplicableAgents.add(agent);
         }
@@ -197,10 +202,9 @@ public final class ExperimentScheduler implements JobSource {
                 || state.inapplicableAgents.size() >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT) {
             return 1;
         }
-        boolean isDisturbed = result.status() == Status.LAB_NOISE
-                || result.status() == Status.ENGINE_NOISE
-                || result.status() == Status.UNFINISHED;
-        return isDisturbed || state.isRequired ? MAX_REQUIRED_ATTEMPTS : MAX_OPTIONAL_ATTEMPTS;
+        return state.isRequired || state.undisturbedCount < ExperimentAttempt.MIN_UNDISTURBED_COUNT
+                ? MAX_REQUIRED_ATTEMPTS
+                : 1;
     }
 
     private void planFromTrace(Trace trace, int tracingAgent) {

@@ -53,6 +53,10 @@ class ExperimentSchedulerTest {
         final ExperimentScheduler scheduler;
         final Random random = new Random(1);
         Status status = Status.LANDED;
+
+        @Nullable
+        Status firstStatus;
+
         IntFunction<List<Point>> pointsOfAgent = _ -> POINTS;
         boolean isTraceable = true;
         long sequence;
@@ -112,8 +116,10 @@ class ExperimentSchedulerTest {
             assertThat(isRequiredByExperiment.get(experiment))
                     .as("the record of the plan")
                     .isNotNull();
+            Status attemptStatus =
+                    firstStatus == null || listAttempts(agent).contains(experiment) ? status : firstStatus;
             listAttempts(agent).add(experiment);
-            return new JobResult(job, status, null, duration);
+            return new JobResult(job, attemptStatus, null, duration);
         }
     }
 
@@ -173,6 +179,21 @@ class ExperimentSchedulerTest {
                 .containsValues(true, false)
                 .allSatisfy((experiment, isRequired) -> assertThat(attemptCounts.get(experiment))
                         .isEqualTo(isRequired ? requiredAttemptCount : optionalAttemptCount));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LAB_NOISE, POINT_NOT_REACHED", "UNFINISHED, ACTION_NOT_APPLIED", "ENGINE_NOISE, INAPPLICABLE"})
+    void shouldNotCountDisturbedAttemptAtOptionalExperiment(Status firstStatus, Status laterStatus) {
+        run.firstStatus = firstStatus;
+        run.status = laterStatus;
+
+        List<Experiment> attempts = run.finishRun(0);
+
+        assertThat(attempts.stream()
+                        .filter(experiment -> !run.isRequiredByExperiment.getOrDefault(experiment, true))
+                        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                        .values())
+                .containsOnly(3L);
     }
 
     @ParameterizedTest

@@ -5,5 +5,8 @@ public enum ClockMode {
     /** None: the processes run without a preloaded library. */
     REAL,
     WALL,
-    WALL_AND_MONOTONIC
+    WALL_AND_MONOTONIC;
+
+    /** The recorded cause of a missed shift on an agent that has only {@link #REAL}. The judge matches it in stored evidence. */
+    public static final String MISSING_LIBRARY = "libfaketime is not installed on the agent";
 }

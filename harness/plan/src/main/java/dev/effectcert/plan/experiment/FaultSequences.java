@@ -70,9 +70,21 @@ final class FaultSequences {
             // After a minute of failures, the next retry may come later than the experiment ends.
             return first.release() != Release.LAST_RETRY;
         }
-        // A host may restart after any fault, and pass a third point before it is ready.
         if (faults.size() > 2) {
-            return false;
+            // A host that was under a fault may pass a third point before it is ready again.
+            boolean leavesHostsReady = switch (first.action()) {
+                case RESET_CONNECTIONS,
+                        DROP_NEXT_REQUESTS,
+                        CRASH_SERVICES,
+                        SUBMIT_AGAIN,
+                        DISPATCH_TO_RIVALS,
+                        FAIL_BODY -> true;
+                default -> false;
+            };
+            return leavesHostsReady
+                    && manifest.guarantee() != Guarantee.AT_MOST_ONCE
+                    && first.point().equals(FIRST_GATE)
+                    && faults.get(1).point().equals(SECOND_GATE);
         }
         // A partition or a reset need not bring a successor, as when the lease is renewed over another link.
         boolean leadsToNextExecution = switch (first.action()) {

@@ -239,7 +239,8 @@ class EnumeratorTest {
                 "after completion, crash the services for longer than a lease; then at once, dispatch",
                 "answer 503 until the retries run out; then at once, stop the host",
                 "before the submission, crash every host; then at the gate of step 0, keep the step's body running",
-                "at the gate of step 0, pause the host until a successor is at its gate; then at an attempt of step 0"
+                "at the gate of step 0, pause the host until a successor is at its gate; then at an attempt of step 0",
+                "drop the host's next request of each shape; then at the gate of step 1, keep the step's body running"
             })
     void shouldRequireSequenceWhosePointsEveryCorrectEngineReaches(String description) {
         assertThat(Enumerator.listRequired(MANIFEST, TRACE))

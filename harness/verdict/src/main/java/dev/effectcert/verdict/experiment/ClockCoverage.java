@@ -4,8 +4,11 @@ import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.verdict.Coverage.ClockFault;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Derives which clock faults a run covered. */
@@ -22,6 +25,21 @@ final class ClockCoverage {
                                         result.experiment().findClockAction().orElse(null) == action)
                                 .toList()))
                 .toList();
+    }
+
+    /** An engine may be unable to read a shifted clock, but a missing library is the lab's omission. */
+    static Optional<Finding> checkLibrary(Collection<ExperimentResult> results) {
+        return results.stream()
+                .filter(result -> !result.hasLanded())
+                .flatMap(result -> result.attempts().stream())
+                .flatMap(entry -> entry.attempt().records().stream())
+                .filter(record -> record.event().equals(new ClockShiftMissed(ClockMode.MISSING_LIBRARY)))
+                .findFirst()
+                .map(record -> Finding.createForRun(
+                        Reason.PLAN_INCOMPLETE,
+                        "A clock fault was not applied, because agent %s lacks libfaketime. Install it on each agent."
+                                .formatted(record.id().agent()),
+                        record.id()));
     }
 
     private static ClockFault countClockFault(ActionKind action, List<ExperimentResult> results) {

@@ -13,9 +13,13 @@ import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.ProfileStrength;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
@@ -92,6 +96,10 @@ final class CoverageChecker {
         }
         if (missingTraces.isEmpty()) {
             checkFilter(results).ifPresent(findings);
+            checkPoints(results, stop).ifPresent(findings);
+        }
+        if (run.replay() != null || ProfileStrength.isCertifying(run.profile())) {
+            ClockCoverage.checkLibrary(results).ifPresent(findings);
         }
         for (ExperimentResult result : results) {
             // The engine need not reach the points of an optional experiment, but noise must not prevent it.
@@ -128,6 +136,33 @@ final class CoverageChecker {
                         Reason.EXPERIMENT_NOT_LANDED,
                         "The profile's experiments.filter \"%s\" selected no experiment of this engine."
                                 .formatted(settings.filter())));
+    }
+
+    /** Every version's planner has a fault for each point of the plain workflow, so this holds for any stored run. */
+    private Optional<Finding> checkPoints(Collection<ExperimentResult> results, Optional<CellFailure> stop) {
+        if (run.profile()
+                .findExperiments()
+                .filter(settings -> settings.filter() == null && settings.samplePercent() == 100)
+                .isEmpty()) {
+            return Optional.empty();
+        }
+        Experiment base = new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of());
+        Set<Point> faultedPoints = results.stream()
+                .map(ExperimentResult::experiment)
+                .filter(experiment -> experiment.injections().size() == 1
+                        && experiment.withInjections(List.of()).equals(base))
+                .map(experiment -> experiment.injections().getFirst().point())
+                .collect(Collectors.toSet());
+        return listEvents(WorkflowTraced.class).stream()
+                .filter(record -> record.getAgent() == 0)
+                .map(record -> record.event().trace())
+                .filter(trace -> trace.base().equals(base))
+                .flatMap(trace -> trace.points().stream())
+                .filter(point -> !faultedPoints.contains(point))
+                .findFirst()
+                .map(point -> describeOmission(
+                        "No experiment was planned %s.".formatted(Messages.abbreviateText(point.describePoint())),
+                        stop));
     }
 
     private void checkTraces(
@@ -195,6 +230,7 @@ final class CoverageChecker {
         }
         Optional<ExperimentAttempt> undisturbed = attempts.stream()
                 .filter(attempt -> attempt.status() != ExperimentAttempt.Status.LAB_NOISE)
+                .filter(attempt -> result.isRequired() || result.isDisturbed(attempt))
                 .findFirst();
         Optional<Scenario> scenario = Optional.ofNullable(scenarios.get(result.experiment()));
         Reason engineReason = scenario.isPresent() ? Reason.SCENARIO_NOT_STAGED : Reason.EXPERIMENT_NOT_LANDED;

@@ -55,13 +55,19 @@ public record ExperimentResult(
         return attempts.stream().anyMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED);
     }
 
-    /** The library that shifts clocks can itself make a correct engine stall. */
+    /** Returns whether it never started, or noise has left it too few attempts. */
     boolean lacksUndisturbedAttempt() {
-        return attempts.stream()
-                .map(entry -> entry.attempt().status())
-                .allMatch(status -> status == ExperimentAttempt.Status.LAB_NOISE
-                        || (status == ExperimentAttempt.Status.ENGINE_NOISE
-                                && experiment.findClockAction().isEmpty()));
+        long undisturbedCount =
+                attempts.stream().filter(entry -> !isDisturbed(entry.attempt())).count();
+        return !hasLanded()
+                && undisturbedCount < Math.clamp(attempts.size(), 1, ExperimentAttempt.MIN_UNDISTURBED_COUNT);
+    }
+
+    /** The library that shifts clocks can itself make a correct engine stall. */
+    boolean isDisturbed(ExperimentAttempt attempt) {
+        return attempt.status().isDisturbed()
+                && (attempt.status() != ExperimentAttempt.Status.ENGINE_NOISE
+                        || experiment.findClockAction().isEmpty());
     }
 
     /** Returns whether an attempt landed, or enough attempts showed that the action has nothing to act on. */
