@@ -17,4 +17,10 @@ The tester's script first failed the engine in the load, which proves nothing ab
 
 **Regression.** A tester of engines found that the polls of a wait for a signal then used up the 8 variants. An unfenced `resume_workflow` after them got no fault, and the engine passed.
 `Variants` now numbers repetitions apart from requests with new words. `shouldNumberOperationsAlikeAfterAnyNumberOfPollsOutsideAGate` guards what the older test did before it was moved to a gate.
-In SQL, where only the order counts, polls with an operation's own statement can still displace it.
+It asserts the whole list of points, as that test did.
+
+In SQL only the order counted, so polls with an operation's own statement still displaced it. After the eighth request, one with a word that no earlier one had is now a further variant:
+`shouldNumberOperationsAfterPollsWithTheSameStatement`. No such engine was run.
+
+**Open.** A thirteenth operation of one shape and step gets no fault (`knownIssueThirteenthOperationOfOneShapeIsNoPoint`), nor does one after eight polls that differs from them only in numbers.
+Without a limit, each poll with a random word or a counter would add about 25 experiments.

@@ -9,4 +9,9 @@
 
 The median rose by 5%, which is within the spread. The first run waited 281 processor seconds for its hypervisor. `certification` and single fixes were not timed.
 
-Two things need a look. One seed gave two numbers of required experiments, which 0.3.0 did not (J8). And both versions discard hundreds of attempts on an idle machine (J26).
+One seed gave two numbers of required experiments: see [bug-heartbeat-in-a-wait.md](bug-heartbeat-in-a-wait.md).
+
+## The discarded attempts (J26)
+
+A `certification` of the reference engine on the same machine discarded 223 of 3,643 attempts. One stall of the agent, of 0.58 s, touched the 155 that were running, and each landed at its next attempt.
+Another 60 were attempts at optional sequences that missed a later point, and the other 8 were not examined. So the number counts cells, and not stalls. The cause of that stall is not on record.

@@ -50,7 +50,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         this.runTasks = runTasks;
         tasks = runTasks.openChildScope(this::handleFailure);
         cell = cellFactory.apply(tasks);
-        explorer = new CellExplorer(cell, plan);
+        explorer = new CellExplorer(cell, plan, cell::listRecords);
     }
 
     @Override

@@ -1,16 +1,19 @@
 package dev.effectcert.experiment.interpreter;
 
+import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
 import dev.effectcert.experiment.trace.PointExtractor;
 import dev.effectcert.experiment.trace.RequestTranscript;
+import dev.effectcert.experiment.trace.TracedRuns;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
@@ -23,16 +26,14 @@ import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import dev.effectcert.supervisor.task.Waits;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Traces workflows and runs experiments on one cell, in real time. Its methods block, and are called one at a time. */
 public final class CellExplorer {
 
-    private static final int TRACED_RUN_COUNT = 3;
-    private static final int MAX_TRACE_ATTEMPTS = 5;
     private static final Experiment CLEAN_CHECK =
             new Experiment(new WorkflowShape(1, false, 0, 0, 0), Precondition.NONE, List.of());
     private static final Experiment DISPATCHED_WORKFLOW = new Experiment(
@@ -41,14 +42,16 @@ public final class CellExplorer {
             List.of(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE)));
 
     private final Cell cell;
+    private final Supplier<List<EvidenceRecord>> cellRecords;
     private final HoldTimes times;
     private final IdleTraffic idleTraffic = new IdleTraffic();
     private final ResubmissionQueue resubmissions = new ResubmissionQueue();
     private boolean needsIdleBaseline;
 
     /** Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic. */
-    public CellExplorer(Cell cell, Plan plan) {
+    public CellExplorer(Cell cell, Plan plan, Supplier<List<EvidenceRecord>> cellRecords) {
         this.cell = cell;
+        this.cellRecords = cellRecords;
         times = new HoldTimes(plan);
         needsIdleBaseline = !plan.hasOnlyScenarios();
         observeMessages(idleTraffic::addStartupMessage);
@@ -61,23 +64,24 @@ public final class CellExplorer {
 
     /** Runs {@code base} several times, and records its trace, or else why there is none. */
     public Optional<Trace> traceExperiment(Experiment base) {
-        List<List<Observation>> runs = new ArrayList<>();
-        for (int attempt = 0; runs.size() < TRACED_RUN_COUNT; attempt++) {
-            if (attempt - runs.size() > MAX_TRACE_ATTEMPTS - TRACED_RUN_COUNT) {
-                String cause =
-                        "only %d of %d workflows reached their points and completed".formatted(runs.size(), attempt);
-                cell.getRecorder().recordEvent(new TraceFailed(base, cause));
-                return Optional.empty();
-            }
+        TracedRuns runs = new TracedRuns();
+        while (runs.needsRun()) {
+            long startNs = cell.getRecorder().getTimeNs();
             Interpreter interpreter = interpretExperiment(base, /* isTraced= */ true);
-            if (interpreter.hasSucceeded()) {
-                runs.add(interpreter.listObservations());
-            }
+            runs.addRun(
+                    interpreter.listObservations(),
+                    interpreter.hasSucceeded(),
+                    ExperimentAttempt.findNoise(cellRecords.get(), cell.getStallThreshold(), startNs));
+        }
+        if (!runs.isComplete()) {
+            // Without this record, the judge takes a missing trace for an omission of the lab.
+            runs.findFailure().ifPresent(cause -> cell.getRecorder().recordEvent(new TraceFailed(base, cause)));
+            return Optional.empty();
         }
         List<Observation> dispatchedRun = base.equals(DISPATCHED_WORKFLOW.withInjections(List.of()))
                 ? interpretExperiment(DISPATCHED_WORKFLOW, /* isTraced= */ true).listObservations()
                 : List.of();
-        Trace trace = new PointExtractor(idleTraffic).extractTrace(base, runs, dispatchedRun);
+        Trace trace = new PointExtractor(idleTraffic).extractTrace(base, runs.listRuns(), dispatchedRun);
         cell.getRecorder().recordEvent(new WorkflowTraced(trace));
         return Optional.of(trace);
     }

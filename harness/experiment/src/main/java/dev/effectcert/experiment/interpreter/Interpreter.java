@@ -27,6 +27,7 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,12 +43,16 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** While a host waits at a point or in a round of a race. */
     private static final long PROMPT_TICK_MS = 10;
 
+    private static final int SECOND_BRANCH = 2;
+
     private record StoredEffect(Attempt attempt, PendingResponse ack, Stopwatch age) {}
 
     private final Cell cell;
 
     private final HoldTimes times;
     private final boolean isTraced;
+    /** Branches that left their gates together would interleave their messages and effects differently in each run. */
+    private final boolean tracesBranches;
     /** A status request may itself recover a step that looks stuck. Beside a fault, its delay would be noise. */
     private final boolean pollsSlowStep;
 
@@ -75,6 +80,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         this.cell = cell;
         this.times = times;
         this.isTraced = isTraced;
+        tracesBranches = isTraced && experiment.workflow().branched();
         injections = new InjectionSequence(experiment.injections());
         boolean awaitsDispatch = experiment.precondition() == Precondition.CONTENDED
                 || experiment.injections().stream()
@@ -306,9 +312,11 @@ final class Interpreter implements CellListener, MessageInterceptor {
         boolean awaitsHeartbeat = injections
                 .findNextPoint()
                 .map(point -> needsTracedHold(point, gate))
-                .orElse(isTraced && waits.needsTracedHeartbeats());
+                .orElse(isTraced && waits.needsTracedHeartbeats(gate.step()));
         Stopwatch entryAge = entryAges.get(gate.step());
-        return (awaitsHeartbeat && entryAge != null && !entryAge.hasReached(times.getHeartbeatTime()))
+        Duration hold =
+                tracesBranches && gate.step() == SECOND_BRANCH ? times.getSecondBranchHold() : times.getHeartbeatTime();
+        return (awaitsHeartbeat && entryAge != null && !entryAge.hasReached(hold))
                 || setup.holdsGate(gate)
                 || injections.streamStarted().anyMatch(injection -> injection.holdsGate(gate));
     }

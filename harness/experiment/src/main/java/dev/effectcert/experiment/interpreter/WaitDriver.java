@@ -41,9 +41,9 @@ final class WaitDriver {
         }
     }
 
-    /** The heartbeats of a running step are points of the workflows without a wait. */
-    boolean needsTracedHeartbeats() {
-        return kind == null;
+    /** Returns whether the heartbeats of {@code step} are points. */
+    boolean needsTracedHeartbeats(int step) {
+        return kind == null || (kind != WaitKind.TICK && step > 0);
     }
 
     boolean isAtWaitPoint() {

@@ -6,6 +6,7 @@ import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.proxy.message.Message;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class PointExtractor {
      */
     public Trace extractTrace(Experiment base, List<List<Observation>> runs, List<Observation> dispatchedRun) {
         List<Set<Point>> pointsByRun =
-                runs.stream().map(run -> collectPoints(base, run)).toList();
+                runs.stream().map(run -> collectPoints(base, run, _ -> true)).toList();
         Set<Point> commonPoints = new HashSet<>(pointsByRun.getFirst());
         pointsByRun.forEach(commonPoints::retainAll);
         commonPoints.addAll(VaryingShapes.findPatterns(pointsByRun));
@@ -49,11 +50,7 @@ public final class PointExtractor {
     private List<Point> listBackgroundPoints(
             Experiment base, List<List<Observation>> runs, Set<Point> points, boolean isVisible) {
         List<Set<Point>> pointsOutsideGates = runs.stream()
-                .map(run -> collectPoints(
-                        base,
-                        run.stream()
-                                .filter(observation -> !observation.isAtGate())
-                                .toList()))
+                .map(run -> collectPoints(base, run, observation -> !observation.isAtGate()))
                 .toList();
         Set<String> namingShapes = points.stream()
                 .filter(point -> point.kind() == Point.Kind.REQUEST && point.filter() == Point.Filter.NAMES_WORKFLOW)
@@ -73,33 +70,48 @@ public final class PointExtractor {
                 .toList();
     }
 
-    private Set<Point> collectPoints(Experiment base, List<Observation> run) {
-        Set<String> incidentalShapes = collectIncidentalShapes(base, run);
-        Set<Observation> workflowEvents = selectWorkflowEvents(run).collect(Collectors.toSet());
-        boolean isOpaqueTrafficHidden = run.stream()
+    private Set<Point> collectPoints(Experiment base, List<Observation> run, Predicate<Observation> isIncluded) {
+        List<Observation> included = run.stream().filter(isIncluded).toList();
+        Set<String> incidentalShapes = collectIncidentalShapes(base, included);
+        Set<Observation> workflowEvents = selectWorkflowEvents(included).collect(Collectors.toSet());
+        boolean isOpaqueTrafficHidden = included.stream()
                 .filter(Observation::namesWorkflow)
                 .noneMatch(
                         observation -> observation.points().getFirst().shape().startsWith(ServiceDelayed.OPAQUE_SHAPE));
-        return run.stream()
-                .filter(observation ->
-                        observation.faultCount() == base.injections().size())
+        return listTestedObservations(base, run).stream()
+                .filter(isIncluded)
                 .flatMap(observation -> observation.points().stream()
                         .filter(point -> PointMatcher.isOrderedOpaquePoint(point)
                                 ? isOpaqueTrafficHidden
                                 : workflowEvents.contains(observation)))
-                .takeWhile(point -> !endsWait(base, point))
                 .filter(point -> isInTestedRange(base, point) && !incidentalShapes.contains(point.shape()))
                 .collect(Collectors.toSet());
     }
 
-    /** A timer, a signal or a retry adds only the messages between the first effect and the gate that follows the wait. */
+    /** A timer, a signal or a retry adds only the messages between the first effect and the opening of the next gate. */
     private static boolean waitsBeforeSecondStep(Experiment base) {
         return Stream.of(Capability.STEP_RETRIES, Capability.TIMERS, Capability.SIGNALS)
                 .anyMatch(base::usesCapability);
     }
 
-    private static boolean endsWait(Experiment base, Point point) {
-        return point.equals(Point.atStep(Point.Kind.GATE, 1)) && waitsBeforeSecondStep(base);
+    /** A heartbeat falls into a short wait only by chance, but always into the hold of the gate that follows. */
+    private static List<Observation> listTestedObservations(Experiment base, List<Observation> run) {
+        List<Observation> tested = new ArrayList<>();
+        boolean hasWaitEnded = false;
+        for (Observation observation : run) {
+            if (hasWaitEnded && !observation.isAtGate()) {
+                break;
+            }
+            if (observation.faultCount() != base.injections().size()) {
+                continue;
+            }
+            if (observation.points().contains(Point.atStep(Point.Kind.GATE, 1)) && waitsBeforeSecondStep(base)) {
+                hasWaitEnded = true;
+            } else {
+                tested.add(observation);
+            }
+        }
+        return tested;
     }
 
     /** A retry that passes no gate is over within a heartbeat, so messages that also preceded the fault fall into it by chance. */

@@ -108,17 +108,14 @@ public final class PointMatcher {
         return Optional.ofNullable(opaqueRequestsByExchange.get(message.exchangeId()));
     }
 
-    /**
-     * Tells apart the operations that share a statement, a route or a command. Returns 0 if {@code message} has no
-     * variant. The words of an SQL request depend on whether it was prepared earlier, so only its order counts.
-     */
+    /** Tells apart the operations that share a statement, a route or a command. Returns 0 if {@code message} has no variant. */
     private int assignVariant(Message message, int effectCount, boolean isPeriodic) {
         boolean isSql = message.protocol() == Protocol.POSTGRES || message.protocol() == Protocol.MYSQL;
         // Only the reply to a poll names the workflow that it grants.
         boolean startsOperation = message.kind() == Message.Kind.REQUEST
                 || (message.kind() == Message.Kind.REPLY && !variantsByExchange.containsKey(message.exchangeId()));
         if (startsOperation && namingTransactions.contains(message.transactionId())) {
-            Set<String> words = WORD.matcher(isSql ? "" : message.content())
+            Set<String> words = WORD.matcher(message.content())
                     .results()
                     .map(MatchResult::group)
                     .collect(Collectors.toSet());

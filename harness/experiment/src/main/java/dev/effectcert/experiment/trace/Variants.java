@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.trace;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -12,24 +13,41 @@ final class Variants {
     private static final int MAX_OPERATION_COUNT = 12;
     private static final int MAX_REPETITION_COUNT = 7;
 
-    private final int maxOperationCount;
+    private final boolean isSql;
     private final Map<Set<String>, Integer> latestVariantsByWords = new HashMap<>();
+    private final Set<String> statementWords = new HashSet<>();
     private int repetitionCount;
+    private int latestStatementVariant;
 
-    /** If {@code ignoresWords}, every request after the first is a repetition. */
-    Variants(boolean ignoresWords) {
-        maxOperationCount = ignoresWords ? 1 : MAX_OPERATION_COUNT;
+    Variants(boolean isSql) {
+        this.isSql = isSql;
     }
 
     /** Returns the variant of a request with {@code words}, from 1, or 0 if the shape has too many operations. */
     int assignVariant(Set<String> words, boolean isPeriodic) {
+        if (isSql) {
+            return assignStatementVariant(words, isPeriodic);
+        }
         if (!latestVariantsByWords.containsKey(words)) {
-            if (latestVariantsByWords.size() < maxOperationCount) {
+            if (latestVariantsByWords.size() < MAX_OPERATION_COUNT) {
                 latestVariantsByWords.put(words, latestVariantsByWords.size() + 1);
             }
         } else if (!isPeriodic && repetitionCount < MAX_REPETITION_COUNT) {
-            latestVariantsByWords.put(words, maxOperationCount + ++repetitionCount);
+            latestVariantsByWords.put(words, MAX_OPERATION_COUNT + ++repetitionCount);
         }
         return latestVariantsByWords.getOrDefault(words, 0);
+    }
+
+    /**
+     * A request lacks the words of a statement that was prepared earlier, so the order counts. Once polls have used up the
+     * repetitions, only a new word starts an operation.
+     */
+    private int assignStatementVariant(Set<String> words, boolean isPeriodic) {
+        boolean hasNewWord = statementWords.addAll(words);
+        int maxVariant = 1 + MAX_REPETITION_COUNT + (hasNewWord ? MAX_OPERATION_COUNT : 0);
+        if (latestStatementVariant == 0 || (!isPeriodic && latestStatementVariant < maxVariant)) {
+            latestStatementVariant++;
+        }
+        return latestStatementVariant;
     }
 }

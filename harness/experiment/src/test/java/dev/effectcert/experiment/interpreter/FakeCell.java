@@ -128,18 +128,32 @@ final class FakeCell implements Cell, Interception {
     }
 
     FakeCell(WorkflowShape shape, Precondition precondition, Injection... injections) {
-        this(new HoldTimes(PLAN), shape, precondition, injections);
+        this(new HoldTimes(PLAN), /* isTraced= */ false, shape, precondition, injections);
     }
 
     FakeCell(Duration redeliveryHorizon, Injection... injections) {
-        this(createHoldTimes(redeliveryHorizon), WorkflowShape.TWO_STEPS, Precondition.NONE, injections);
+        this(
+                createHoldTimes(redeliveryHorizon),
+                /* isTraced= */ false,
+                WorkflowShape.TWO_STEPS,
+                Precondition.NONE,
+                injections);
     }
 
-    private FakeCell(HoldTimes times, WorkflowShape shape, Precondition precondition, Injection... injections) {
+    private FakeCell(
+            HoldTimes times,
+            boolean isTraced,
+            WorkflowShape shape,
+            Precondition precondition,
+            Injection... injections) {
         idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
         Experiment experiment = new Experiment(shape, precondition, List.of(injections));
-        interpreter = new Interpreter(this, times, idleTraffic, experiment, /* isTraced= */ false);
+        interpreter = new Interpreter(this, times, idleTraffic, experiment, isTraced);
         interpreter.advanceExperiment();
+    }
+
+    static FakeCell traceWorkflow(WorkflowShape shape) {
+        return new FakeCell(new HoldTimes(PLAN), /* isTraced= */ true, shape, Precondition.NONE);
     }
 
     /** Returns whether the experiment has ended. */

@@ -13,6 +13,8 @@ import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.WaitKind;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,34 @@ class InterpreterTest {
         assertThat(cell.sendRequest(1, "claim workflow-0")).isEqualTo(Decision.HOLD);
         assertThat(cell.sendRequest(2, "claim workflow-0")).isEqualTo(Decision.PASS);
         assertThat(cell.listEvents(PointReached.class)).containsExactly(new PointReached(0, 1));
+    }
+
+    @Test
+    void shouldOpenTracedBranchesAHeartbeatTimeApart() {
+        FakeCell cell = FakeCell.traceWorkflow(new WorkflowShape(4, true, 1, 3, 0));
+        cell.storeEffect(0, 0);
+        Response second = cell.enterGate(0, 2);
+        Response first = cell.enterGate(0, 1);
+
+        cell.advanceClock(2300);
+        assertThat(first.state).isEqualTo("sent");
+        cell.advanceClock(2100);
+        assertThat(second.state).isEqualTo("held");
+        cell.advanceClock(100);
+        assertThat(second.state).isEqualTo("sent");
+    }
+
+    @Test
+    void shouldHoldTracedGateAfterAWaitPastAHeartbeat() {
+        FakeCell cell = FakeCell.traceWorkflow(WorkflowShape.createWithWait(WaitKind.SHORT_TIMER));
+        assertThat(cell.enterGate(0, 0).state).isEqualTo("sent");
+        cell.storeEffect(0, 0);
+        Response gate = cell.enterGate(0, 1);
+
+        cell.advanceClock(2200);
+        assertThat(gate.state).isEqualTo("held");
+        cell.advanceClock(50);
+        assertThat(gate.state).isEqualTo("sent");
     }
 
     @Test

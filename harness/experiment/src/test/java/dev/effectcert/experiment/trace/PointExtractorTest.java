@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
@@ -17,6 +18,7 @@ import dev.effectcert.proxy.message.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +31,7 @@ class PointExtractorTest {
     private static final class Run {
         final PointMatcher matcher = new PointMatcher("workflow-1");
         final List<Observation> observations = new ArrayList<>();
+        Protocol protocol = Protocol.RESP;
         int effectCount;
         int faultCount;
         long connectionId;
@@ -47,7 +50,7 @@ class PointExtractorTest {
             for (Message.Kind kind : List.of(Message.Kind.REQUEST, Message.Kind.REPLY)) {
                 String content = kind == Message.Kind.REQUEST ? request : reply;
                 addMessage(new Message(
-                        0, host, "store", 0, id, id, Protocol.RESP, kind, shape, Outcome.UNKNOWN, 0, false, content));
+                        0, host, "store", 0, id, id, protocol, kind, shape, Outcome.UNKNOWN, 0, false, content));
             }
             return this;
         }
@@ -188,6 +191,33 @@ class PointExtractorTest {
                 .containsExactly("1 REQUEST suspend ANY", "1 REPLY suspend ANY");
     }
 
+    @ParameterizedTest
+    @CsvSource({", true", ", false", "SHORT_TIMER, true", "SHORT_TIMER, false", "SIGNAL, false"})
+    void shouldKeepHeartbeatWhetherOrNotItFallsIntoTheWait(@Nullable WaitKind waitKind, boolean fallsIntoWait) {
+        Point gate = Point.atStep(Point.Kind.GATE, 1);
+        Experiment base = waitKind == null
+                ? BASE.withInjections(List.of(new Injection(gate, ActionKind.FAIL_BODY, Release.AT_ONCE)))
+                : new Experiment(WorkflowShape.createWithWait(waitKind), Precondition.NONE, List.of());
+        Run run = new Run();
+        run.effectCount = 1;
+        run.faultCount = base.injections().size();
+        if (fallsIntoWait) {
+            run.addExchange(1, "renew workflow-1", Outcome.NONE);
+        }
+        run.observations.add(new Observation(List.of(gate), null, run.faultCount, true, true));
+        run.isAtGate = true;
+        run.addExchange(2, "renew workflow-1", Outcome.NONE);
+        run.isAtGate = false;
+        run.addExchange(3, "finish workflow-1", Outcome.NONE);
+
+        Trace trace = extractTrace(base, run);
+
+        assertThat(formatPoints(trace))
+                .filteredOn(point -> !point.contains("GATE"))
+                .containsExactly("1 REQUEST renew NAMES_WORKFLOW", "1 REPLY renew NAMES_WORKFLOW");
+        assertThat(trace.backgroundPoints()).isEmpty();
+    }
+
     @Test
     void shouldKeepRequestWhoseShapeHasAnotherIdInEachRun() {
         Run[] runs = Stream.of("qwhz", "?", "mv-ta")
@@ -243,18 +273,59 @@ class PointExtractorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1", "3", "50"})
-    void shouldNumberOperationsAlikeAfterAnyNumberOfPollsOutsideAGate(int pollCount) {
+    @CsvSource({"1, 2 3", "2, 2 3 13", "3, 2 3 13 14", "50, 2 3 13 14 15 16 17 18 19"})
+    void shouldNumberOperationsAlikeAfterAnyNumberOfPollsOutsideAGate(int pollCount, String expectedVariants) {
         Run run = new Run();
         for (int index = 0; index < pollCount; index++) {
             run.addExchange(index, "call poll workflow-1 " + index, Outcome.NONE);
         }
-        run.addExchange(100, "call check workflow-1", Outcome.NONE)
+        run.addExchange(99, "call claim workflow-9", Outcome.NONE)
+                .addExchange(100, "call check workflow-1", Outcome.NONE)
                 .addExchange(101, "call resume workflow-1", Outcome.NONE);
 
         assertThat(run.observations)
                 .map(observation -> observation.points().getLast().variant())
                 .endsWith(2, 2, 3, 3);
+        assertThat(extractTrace(BASE, run).points())
+                .map(Point::describePoint)
+                .containsExactlyElementsOf(Stream.concat(
+                                Stream.of(""),
+                                Stream.of(expectedVariants.split(" ")).map(variant -> " (variant " + variant + ")"))
+                        .flatMap(variant -> Stream.of("request", "reply to")
+                                .map(kind -> "at the %s \"call\"%s after 0 effects".formatted(kind, variant)))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"POSTGRES, 8", "POSTGRES, 50", "MYSQL, 50"})
+    void shouldNumberOperationsAfterPollsWithTheSameStatement(Protocol protocol, int pollCount) {
+        Run run = new Run();
+        run.protocol = protocol;
+        run.addExchange(0, "CALL", "CALL apply poll workflow-1", "");
+        for (int index = 1; index < pollCount; index++) {
+            run.addExchange(0, "CALL", "poll workflow-1 " + index, "");
+        }
+        run.addExchange(0, "CALL", "check workflow-1", "").addExchange(0, "CALL", "resume workflow-1", "");
+
+        assertThat(run.observations)
+                .map(observation -> observation.points().getLast().variant())
+                .endsWith(8, 8, 9, 9, 10, 10);
+    }
+
+    /** The limit bounds the experiments of an engine whose every request has a random word. */
+    @Test
+    void knownIssueThirteenthOperationOfOneShapeIsNoPoint() {
+        Run run = new Run();
+        for (char suffix = 'a'; suffix <= 'm'; suffix++) {
+            run.addExchange(0, "call", "operation_" + suffix + " workflow-1", "");
+        }
+        List<Point> requests = extractTrace(BASE, run).points().stream()
+                .filter(point -> point.kind() == Point.Kind.REQUEST)
+                .toList();
+
+        assertThatThrownBy(() -> assertThat(requests).hasSize(13))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("Expected size: 13 but was: 12");
     }
 
     @ParameterizedTest

@@ -32,10 +32,20 @@ public record HoldTimes(Plan plan) {
         Duration time = Objects.requireNonNullElse(
                         getTimings().takeoverTimeout(), getTimings().ackTimeout())
                 .plus(plan.getSettleTime());
+        return limitStepHold(time);
+    }
+
+    /** Returns a hold that outlasts a sibling's by the heartbeat time, unless a step that long would near {@code stepTimeout}. */
+    public Duration getSecondBranchHold() {
+        return Collections.max(
+                List.of(getHeartbeatTime(), limitStepHold(getHeartbeatTime().multipliedBy(2))));
+    }
+
+    private Duration limitStepHold(Duration hold) {
         Duration stepTimeout = getTimings().stepTimeout();
-        return stepTimeout != null && time.plus(getReactionTime()).compareTo(stepTimeout) > 0
+        return stepTimeout != null && hold.plus(getReactionTime()).compareTo(stepTimeout) > 0
                 ? stepTimeout.dividedBy(4)
-                : time;
+                : hold;
     }
 
     /** Returns a time in which a lease expires, an ack times out, and a host reacts to that. */
