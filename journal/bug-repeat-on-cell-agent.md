@@ -28,5 +28,16 @@ scripted histories have reached the new rule. The audit's seed 502 was not run a
 To measure that cost, the cells of 12 passing real runs were cut just after each attempt of a step that had been repeated, and judged as those of a dropped agent. Of 1,371 cuts, 3 blocked the run. Each had a crash and then a withheld
 ack, and the crash's `AckAnomaly` was counted as the release of the later hold. Holds and releases are now matched in order, and those runs have no such cut (`DroppedAgentTest.shouldNotTakeAnEarlierAnomalyForTheReleaseOfAWithheldAck`).
 
-What remains has the same records for a correct and a broken engine. One host stalls unrecorded and loses its lease, the other keeps it, and the agent dies after the repeat. Likewise a stall of one of the agent's threads may or may not have delayed a renewal.
-Any outcome but `runner_blocked` would be a guess (`DroppedAgentTest.knownIssueUnjustifiedRepeatOnADroppedAgentDoesNotFail`).
+## Failing a repeat whose excuses would be on record
+
+An unjustified repeat was `runner_blocked` however long its agent had outlived it. It now fails once `RecordedExcuses` finds that nothing can be missing:
+
+- Every experiment that began before it has ended, which releases and records each hold.
+- Each possible executor has exited, or has run a later workflow to completion. Either ends a stall, and so records it.
+- The agent's records continue for the stall threshold after that, with no gap and no `HarnessFailed`.
+- No executor waited for a service meanwhile. That can have been a long poll, which only the quiet window would have shown.
+
+`DroppedAgentTest.shouldFailUnjustifiedRepeatOnceEveryExcuseWouldBeOnRecord` omits each condition in turn. A real engine that repeated steps only on the cell-only agent, which was killed 15 s later, failed. Recording every stall while it lasts would be simpler, but would add records to each pause of each run.
+
+What remains has the same records for a correct and a broken engine. One host stalls and loses its lease, the other keeps it, and the agent dies before the stall ends.
+`DroppedAgentTest.knownIssueUnjustifiedRepeatJustBeforeTheLossOfItsAgentDoesNotFail` builds both histories, and asserts that their verdicts differ with the agent and that their records are equal without it.

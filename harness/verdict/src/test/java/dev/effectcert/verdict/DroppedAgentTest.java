@@ -16,13 +16,16 @@ import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
+import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
@@ -33,9 +36,11 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Agent 2 holds only cells, and its records end 5 s into its experiments. */
 class DroppedAgentTest {
@@ -271,18 +276,77 @@ class DroppedAgentTest {
         assertThat(judgeOutcome()).isEqualTo(Outcome.PASS);
     }
 
-    /** With its agent's confirmation, the same history fails. */
-    @Test
-    void knownIssueUnjustifiedRepeatOnADroppedAgentDoesNotFail() {
+    enum MissingProof {
+        NONE,
+        OWNER_ACTIVITY,
+        EXPERIMENT_END,
+        PROBE_TIME,
+        GAPLESS_RECORDS,
+        PROMPT_STORE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldFailUnjustifiedRepeatOnceEveryExcuseWouldBeOnRecord(MissingProof missing) {
         startRun(Guarantee.EFFECTIVELY_ONCE);
-        startSingle(lostCell).sendEffect(B, "second").endExperiment();
+        startSingle(lostCell).addAgentEvents(new LatencySample(0, 0, 0, 0));
+        if (missing == MissingProof.PROMPT_STORE) {
+            lostCell.addEvents(new ServiceDelayed(A, "poll", 1, 1));
+        }
+        lostCell.sendEffect(B, "second").completeWorkflow();
+        if (missing != MissingProof.EXPERIMENT_END) {
+            lostCell.addEvents(new ExperimentEnded());
+        }
+        for (Sender sender : missing == MissingProof.OWNER_ACTIVITY ? List.of(B) : List.of(A, B)) {
+            lostCell.submitWorkflow().sendEffect(sender, "first").completeWorkflow();
+        }
+        lostCell.advanceTime(missing == MissingProof.PROBE_TIME ? 100 : 1100)
+                .addAgentEvents(new HarnessFailed("the disk is full"));
         repeatOnSurvivor();
+        MemoryEvidence evidence = truncateEvidence();
+        if (missing == MissingProof.GAPLESS_RECORDS) {
+            evidence.streams()
+                    .values()
+                    .forEach(records -> records.removeIf(
+                            record -> record.id().agent() == LOST_AGENT && record.event() instanceof LatencySample));
+        }
 
-        Outcome outcome = judgeOutcome();
+        assertThat(Judge.judgeEvidence(evidence).outcome())
+                .isEqualTo(missing == MissingProof.NONE ? Outcome.FAIL : Outcome.RUNNER_BLOCKED);
+    }
 
+    /** The correct engine's owner stalls and loses its lease. Its agent is lost before that stall ends. */
+    @Test
+    void knownIssueUnjustifiedRepeatJustBeforeTheLossOfItsAgentDoesNotFail() {
+        MemoryEvidence correct = recordTakeover(/* isOwnerStalled= */ true, Reason.UNDETERMINED_REPEAT);
+        MemoryEvidence broken = recordTakeover(/* isOwnerStalled= */ false, Reason.UNJUSTIFIED_REPEAT);
+        Outcome outcome = Judge.judgeEvidence(broken).outcome();
+
+        assertThat(broken.streams().values().stream().flatMap(List::stream).collect(Collectors.toSet()))
+                .isEqualTo(correct.streams().values().stream()
+                        .flatMap(List::stream)
+                        .collect(Collectors.toSet()));
         assertThatThrownBy(() -> assertThat(outcome).isEqualTo(Outcome.FAIL))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("RUNNER_BLOCKED");
+    }
+
+    private MemoryEvidence recordTakeover(boolean isOwnerStalled, Reason expectedWithoutLoss) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        lostCell.addAgentEvents(new ServiceLatencyMonitored());
+        startSingle(lostCell)
+                .advanceTime(2500)
+                .sendEffect(B, "second")
+                .endExperiment()
+                .advanceTime(3000);
+        if (isOwnerStalled) {
+            lostCell.addEvents(new HostStalled(A, TimeUnit.MILLISECONDS.toNanos(5535)));
+        }
+        assertThat(ExperimentJudge.judgeCells(history.toEvidence()).findings())
+                .extracting(row -> row.finding().reason())
+                .contains(expectedWithoutLoss);
+        repeatOnSurvivor();
+        return truncateEvidence();
     }
 
     private void repeatOnSurvivor() {
@@ -305,12 +369,16 @@ class DroppedAgentTest {
     }
 
     private Outcome judgeOutcome() {
+        return Judge.judgeEvidence(truncateEvidence()).outcome();
+    }
+
+    private MemoryEvidence truncateEvidence() {
         MemoryEvidence evidence = history.toEvidence();
         long lossNs = History.readClockNs(LOST_AGENT, lossMs);
         evidence.streams()
                 .values()
                 .forEach(records ->
                         records.removeIf(record -> record.id().agent() == LOST_AGENT && record.timeNs() > lossNs));
-        return Judge.judgeEvidence(evidence).outcome();
+        return evidence;
     }
 }

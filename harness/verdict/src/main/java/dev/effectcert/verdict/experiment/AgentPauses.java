@@ -12,14 +12,16 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Finds the periods in which an agent's whole process stood still for long enough to end every lease. Each link of a cell passes
+ * The periods in which an agent's whole process stood still for long enough to end every lease. Each link of a cell passes
  * through that process, so such a pause is a hold. A stall alone does not show one, because it can be that of a single thread.
+ *
+ * @param gaplessEndNs the time of the last record before the first that is missing, up to which all stalls that ended are known
  */
-final class AgentPauses {
-    private AgentPauses() {}
+record AgentPauses(List<TimeRange> periods, long gaplessEndNs) {
+    static final AgentPauses NONE = new AgentPauses(List.of(), -TimeRange.INFINITY_NS);
 
-    /** Lists the stalls within which {@code agent} recorded nothing, for any cell, for {@code takeoverTimeout} or else {@code ackTimeout}. */
-    static List<TimeRange> listPauses(EvidenceSource source, int agent) {
+    /** Finds the stalls within which {@code agent} recorded nothing, for any cell, for {@code takeoverTimeout} or else {@code ackTimeout}. */
+    static AgentPauses findPauses(EvidenceSource source, int agent) {
         SortedMap<Long, Long> timesBySequence = new TreeMap<>();
         List<TimeRange> stalls = new ArrayList<>();
         for (StreamId stream : source.getRun().listStreams()) {
@@ -45,6 +47,10 @@ final class AgentPauses {
                 pauses.add(gap);
             }
         });
-        return pauses;
+        long gaplessEndNs = -TimeRange.INFINITY_NS;
+        for (long sequence = 0; timesBySequence.containsKey(sequence); sequence++) {
+            gaplessEndNs = timesBySequence.getOrDefault(sequence, gaplessEndNs);
+        }
+        return new AgentPauses(pauses, gaplessEndNs);
     }
 }

@@ -27,11 +27,9 @@ import java.util.Set;
 /**
  * Decides what a finding counts for in a cell of an agent that holds only cells. The failure of such an agent must neither
  * block a correct engine nor hide a violation, so a repeat is discarded only where the harness did cause a loss.
- *
- * @param pauses see {@link AgentPauses}
  */
 record CellAgentFindings(
-        CellEvidence cell, boolean isAgentDropped, Collection<ExperimentAttempt> attempts, List<TimeRange> pauses) {
+        CellEvidence cell, boolean isAgentDropped, Collection<ExperimentAttempt> attempts, AgentPauses pauses) {
     private static final Set<ActionKind> MESSAGE_HOLDS =
             Set.of(ActionKind.DELAY_MESSAGE, ActionKind.RACE_POLLS, ActionKind.STAGGER_POLLS);
     private static final Set<ActionKind> ACK_HOLDS = Set.of(
@@ -53,7 +51,7 @@ record CellAgentFindings(
         if (step != null && isRepeat && followsLossWithoutRecord(step, finding.reason())) {
             return Optional.empty();
         }
-        if (!isAgentDropped) {
+        if (!isAgentDropped || (step != null && isProvenUnjustified(step, finding.reason()))) {
             return Optional.of(finding);
         }
         // The records end early, so any other violation denies a pass, but does not fail.
@@ -66,6 +64,12 @@ record CellAgentFindings(
                 : Optional.empty();
     }
 
+    private boolean isProvenUnjustified(int step, Reason reason) {
+        return reason == Reason.UNJUSTIFIED_REPEAT
+                && new RecordedExcuses(cell, attempts, pauses.gaplessEndNs())
+                        .areComplete(step, findDeclarationNs(step), listEffects(step));
+    }
+
     /** Each repeat still needs a loss of its own, between the workflow's declaration and the start of the last execution. */
     private boolean followsLossWithoutRecord(int step, Reason reason) {
         List<EvidenceRecord> effects = listEffects(step);
@@ -75,7 +79,7 @@ record CellAgentFindings(
         TimeRange period =
                 new TimeRange(findDeclarationNs(step), effects.getLast().timeNs());
         long pauseCount = reason == Reason.REPEAT_DURING_LAB_NOISE && isAttemptRepeated(period.minNs())
-                ? pauses.stream().filter(period::overlapsRange).count()
+                ? pauses.periods().stream().filter(period::overlapsRange).count()
                 : 0;
         long unrecordedCount = pauseCount + (isAgentDropped ? countUnreleasedHolds(period) : 0);
         long recordedCount = cell.getRecords().stream()

@@ -9,7 +9,6 @@ import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.checker.CellChecker;
-import dev.effectcert.verdict.history.TimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,15 +35,15 @@ public final class ExperimentJudge {
             return JudgedCells.NONE;
         }
         CoverageChecker coverage = new CoverageChecker(run, scenarios, cells);
-        Map<Integer, List<TimeRange>> pausesByAgent = IntStream.range(0, run.agentCount())
+        Map<Integer, AgentPauses> pausesByAgent = IntStream.range(0, run.agentCount())
                 .filter(run::isCellAgent)
                 .boxed()
-                .collect(Collectors.toMap(agent -> agent, agent -> AgentPauses.listPauses(source, agent)));
+                .collect(Collectors.toMap(agent -> agent, agent -> AgentPauses.findPauses(source, agent)));
         List<JudgedCell> judged = cells.parallelStream()
                 .map(cell -> new JudgedCell(
                         cell,
                         coverage.isDropped(cell.getAgent()),
-                        pausesByAgent.getOrDefault(cell.getAgent(), List.of()),
+                        pausesByAgent.getOrDefault(cell.getAgent(), AgentPauses.NONE),
                         scenarios))
                 .toList();
         List<JudgedCells.RowFinding> findings = judged.stream()

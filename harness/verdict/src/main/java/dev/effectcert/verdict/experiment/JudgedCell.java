@@ -17,7 +17,6 @@ import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.checker.CellChecker;
-import dev.effectcert.verdict.history.TimeRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -52,12 +51,9 @@ final class JudgedCell {
     private final CellChecker checker;
     private final Map<Experiment, Scenario> scenarios;
 
-    /** {@code agentPauses} is empty unless the cell's agent holds only cells. */
+    /** {@code agentPauses} is {@link AgentPauses#NONE} unless the cell's agent holds only cells. */
     JudgedCell(
-            CellEvidence cell,
-            boolean isAgentDropped,
-            List<TimeRange> agentPauses,
-            Map<Experiment, Scenario> scenarios) {
+            CellEvidence cell, boolean isAgentDropped, AgentPauses agentPauses, Map<Experiment, Scenario> scenarios) {
         this.scenarios = scenarios;
         this.cell = cell;
         this.isAgentDropped = isAgentDropped;
