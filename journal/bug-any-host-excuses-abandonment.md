@@ -10,4 +10,6 @@ The first version applied in experiments too, and a second reader showed that it
 **Open** for a shared queue, a workflow's first step and the experiments. A host can claim by a key of the engine's own and crash before it reads the workflow. Its records then equal those of a crashed host that
 claimed nothing. Requiring the name there would block such a correct engine in every experiment that crashes it at the claim's reply.
 
+`TwinTest` shows such a pair, on seed 203: a mutant abandons a step that nobody had, and its correct twin one that it had assigned to a host whose connection broke. Their records are equal, so no fix is possible.
+
 **Tests.** `MissingEffectClassifierTest.shouldExcuseAnAbandonedStepOnlyByTheLossOfAHostThatHadItsWorkflow`, and `knownIssueLossOfAnyHostExcusesAStepThatASharedQueueAbandoned`. **Cost:** none.

@@ -22,6 +22,9 @@ The rule was removed. An engine that forgets a finished branch in a crash behave
 **Still blocked.** Workflow ids in the traffic do not separate the engines. The second waiter's host named the workflow throughout the wait, and ran the step again 180 ms after the first effect. So does an owner that
 claimed ahead and learns of the reset at its completion write. All ticks of a schedule share one id. Holding the gate would not help either, since the two executions do not overlap.
 
+`TwinTest` runs such pairs. On seed 195104 a second waiter leaves exactly the records of a correct owner that claimed the step ahead and lost it in a reset. In the first 10,000 seeds, all 28 violating histories of the displaced
+owner equal those of the engine that claims ahead. So `fail` would be wrong for one of each pair and `pass` for the other. The doubled tick after a re-election (N2) has no twin of its own.
+
 **Rejected.** Putting failed bodies into the order of executions: an engine that hedges bodies and sends one effect would fail.
 
 **Tests.** `StepTriggerTest`, of which 20 cases failed before. The simulator has signals, timers, ticks, failed bodies and held messages, and three mutants for them.

@@ -10,6 +10,8 @@ naming again after a silence of *S*, up to 8 times. Without such a message the r
 **Still open.** The submission or a status request is taken for that message. Using the last message instead was landed and withdrawn: it blocked a correct prefetcher whose worker reads the status, which
 leaves the same records. `ClaimBoundTest.knownIssueAnEarlyMessageIsTakenForTheClaimOfAQueuedStep` expects the failure.
 
+**No fix is possible.** In `TwinTest`, seed 181184, a mutant starts a queued step twice. Its correct twin had prefetched the step with its first message, and repeats it because `stepTimeout` has ended. Their records are equal.
+
 **Rejected.** Recording only replies that name a workflow unasked: a host that claims by id at the submission has none. Discounting the messages of the harness's own requests has the same flaw: an insert that claims and one that only queues look alike.
 
 **Tests.** `ClaimBoundTest.shouldNotCountTimeInTheStoresQueueTowardTheStepTimeout` and `ClaimBoundsTest`.

@@ -12,7 +12,10 @@ These are fixed: [a loss before the step was due](bug-loss-before-wait-ended.md)
 
 ## Classes with a correct twin
 
-Each pair differs only in what the store did, which the proxy cannot read. The twins are argued, and were not run side by side.
+Each pair differs only in what the store did, which the proxy cannot read. `LossGuard` makes the twin of a mutant: it takes the defect's action only after a real loss, and otherwise behaves correctly.
+On seeds 1 to 10,000, 203 violating histories pass, and 69 of them equal their twin's in every record and timestamp. Those include each of the 13 guarded mutants and each kind of loss; `TwinTest` keeps one of each.
+The guard knows fewer losses than the rule, and one unguarded step changes the whole history, so the other 113 of these mutants are not shown either way. The remaining 21 belong to the two racy claims and to the displaced owner
+that continues, whose twins would need an earlier claim than the simulated store grants. They are still only argued.
 
 | Steps | Records | Correct engine | Broken engine |
 |---|---|---|---|
@@ -23,6 +26,12 @@ Each pair differs only in what the store did, which the proxy cannot read. The t
 | 32 | `stepTimeout` can have passed; the step runs again | The owner was slow to begin | The claim was late, and doubled |
 
 Experiments separate the twins by moving the fault: a slow step with no fault, a crash after settlement, a gated step. A defect that shows only within such a window passes.
+
+All 203 were grouped again by mutant and excuse, and about 20 of the least plausible were read. One pattern looked separable: a step begins while the held message that excuses its late start is still held (seeds 982 and 3736).
+A prefetcher whose renewal is held does the same, so the rule stays.
+
+**A lead.** An early twin ran its body again after each lost reply without asking the store, and failed when one fault discarded two of its replies (seed 5833): one reset excuses one repeat. It could not have known that its write was lost, so it was no correct engine.
+One whose transaction is cut before its commit does know, and was not tried.
 
 **Rejected.** Requiring a message that names the workflow between the trigger and an outage. An engine that claims by its own key sends none, and would be blocked.
 

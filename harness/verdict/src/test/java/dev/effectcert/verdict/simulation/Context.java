@@ -17,6 +17,7 @@ record Context(
         Plan plan,
         EvidenceLog log,
         Truth truth,
+        LossGuard guard,
         List<HoldQueue> agentStalls) {
 
     long getTimeNs() {

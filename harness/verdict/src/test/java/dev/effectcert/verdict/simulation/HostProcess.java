@@ -17,6 +17,7 @@ final class HostProcess {
     private final HoldQueue pauses = new HoldQueue();
     private final List<Runnable> exitListeners = new ArrayList<>();
     private final Map<Integer, Long> namingTimesNs = new HashMap<>();
+    private final Map<Integer, Long> firstNamingTimesNs = new HashMap<>();
     private boolean isAlive = true;
 
     HostProcess(Context context, Sender sender) {
@@ -42,11 +43,16 @@ final class HostProcess {
 
     /** Called when a request or a reply of this process concerns {@code workflow}. */
     void noteWorkflowId(int workflow) {
+        firstNamingTimesNs.putIfAbsent(workflow, context.getTimeNs());
         Long previousNs = namingTimesNs.put(workflow, context.getTimeNs());
         if (context.design().showsWorkflowIds()
                 && (previousNs == null || context.getTimeNs() - previousNs >= context.getStallThresholdNs())) {
             context.recordHostEvent(sender, new WorkflowNamed(workflow, sender, 0));
         }
+    }
+
+    long getFirstNamingNs(int workflow) {
+        return firstNamingTimesNs.getOrDefault(workflow, Long.MAX_VALUE);
     }
 
     HoldQueue getPauses() {
@@ -64,6 +70,7 @@ final class HostProcess {
     void exitProcess() {
         if (isAlive) {
             isAlive = false;
+            context.guard().noteDisconnection(sender.host());
             exitListeners.forEach(Runnable::run);
         }
     }

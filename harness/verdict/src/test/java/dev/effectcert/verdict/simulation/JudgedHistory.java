@@ -90,6 +90,10 @@ record JudgedHistory(
                 .toList();
         steps.forEach(step -> findError(context.design(), step)
                 .ifPresent(error -> errors.add("step %s %s: %s".formatted(step.step(), error, step))));
+        findings.stream()
+                .filter(finding -> finding.reason().getStatus() != Status.MET
+                        && steps.stream().noneMatch(step -> finding.step() == step.step()))
+                .forEach(finding -> errors.add("the judge objects to a skipped tick: " + finding));
         for (JudgedStep step : steps) {
             if (step.effectCount() != 1 && step.isViolated() && step.getOutcome() == Outcome.PASS) {
                 new VisibleViolations(context, step.step())

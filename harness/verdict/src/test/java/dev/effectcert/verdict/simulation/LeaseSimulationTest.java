@@ -104,9 +104,9 @@ class LeaseSimulationTest {
     @DisabledIfSystemProperty(named = "simulation.count", matches = ".*")
     @DisabledIfSystemProperty(named = "simulation.firstSeed", matches = ".*")
     void shouldDoNoWorseOnTheDefaultSeeds() {
-        List<Outcome> noiseFreeOutcomes = listOutcomesWithoutNoise();
-        assertThat(100 * Collections.frequency(noiseFreeOutcomes, Outcome.PASS))
-                .isGreaterThan(99 * noiseFreeOutcomes.size());
+        assertThat(listOutcomesWithoutNoise())
+                .filteredOn(outcome -> outcome != Outcome.PASS)
+                .hasSizeLessThanOrEqualTo(4);
 
         List<Outcome> outcomes = listOutcomesBesideAFault();
 
@@ -115,6 +115,11 @@ class LeaseSimulationTest {
         assertThat(histories.stream()
                         .filter(history -> history.isCorrectEngine() && history.getOutcome() != Outcome.PASS))
                 .hasSizeLessThanOrEqualTo(256);
+        assertThat(histories.stream()
+                        .filter(history ->
+                                history.hasViolationWith(Exposure.NOISE) && history.getOutcome() == Outcome.FAIL)
+                        .count())
+                .isGreaterThanOrEqualTo(407);
     }
 
     /** Such a violation leaves the records of a permitted repeat. */

@@ -42,7 +42,7 @@ final class Simulation {
     private int nextDispatch;
     private int nextCanaryStep;
 
-    private Simulation(long seed) {
+    private Simulation(long seed, boolean isTwin) {
         var random = new RandomSource(seed);
         EngineDesign design = EngineDesign.drawDesign(random);
         // Beside a fault, the oracle cannot tell what the judge made of noise.
@@ -50,13 +50,15 @@ final class Simulation {
         var log = new EvidenceLog(loop, random);
         evidence = new SimulatedEvidence(
                 seed, design.createManifest(), Workload.drawSchedule(random, design, !hasOnlyNoise), log);
+        var truth = new Truth(loop, design);
         context = new Context(
                 loop,
                 random,
                 design,
                 evidence.getPlan(),
                 log,
-                new Truth(loop, design),
+                truth,
+                new LossGuard(isTwin, loop, truth),
                 Workload.GROUPS.stream().map(_ -> new HoldQueue()).toList());
         server = new StoreServer(context);
         gateway = new Gateway(context);
@@ -77,7 +79,16 @@ final class Simulation {
     }
 
     static Simulation runSimulation(long seed) {
-        var simulation = new Simulation(seed);
+        return runSimulation(seed, /* isTwin= */ false);
+    }
+
+    /** Runs the mutant of {@code seed} under a {@link LossGuard}. */
+    static Simulation runTwin(long seed) {
+        return runSimulation(seed, /* isTwin= */ true);
+    }
+
+    private static Simulation runSimulation(long seed, boolean isTwin) {
+        var simulation = new Simulation(seed, isTwin);
         simulation.runPhases();
         return simulation;
     }

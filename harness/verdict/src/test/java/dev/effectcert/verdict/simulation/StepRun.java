@@ -14,6 +14,7 @@ import dev.effectcert.verdict.simulation.EngineDesign.FailurePolicy;
 import dev.effectcert.verdict.simulation.Grant.Delivery;
 import dev.effectcert.verdict.simulation.StoreClient.IdempotentTransaction;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What a worker does with one grant: the body, the attempts and the commit. A displaced owner finishes its step. */
@@ -53,7 +54,12 @@ final class StepRun {
                     } else if (result.isOwner()) {
                         runStep();
                     } else if (design.hasMutation(UNFENCED_WAIT)) {
-                        finishRun(Optional.of(createUnclaimedGrant(grant.step)));
+                        finishRun(Optional.of(
+                                context.guard().isEnabled
+                                        ? createLocalGrant(
+                                                grant.step,
+                                                execution -> context.truth().noteClaimAhead(grant, execution))
+                                        : createUnclaimedGrant(grant.step)));
                     } else if (!design.fencesCommits()) {
                         // It claimed the step ahead, and finishes it as any displaced owner may.
                         runStep();
@@ -117,6 +123,9 @@ final class StepRun {
             if (isCancelled) {
                 return;
             }
+            if (!isAcked || worker.isStopping()) {
+                context.guard().noteFailure(grant);
+            }
             if (!isAcked) {
                 handleFailure(design.attemptFailurePolicy(), () -> sendDelivery(delivery));
             } else if (design.enqueuesFromBody()) {
@@ -128,15 +137,32 @@ final class StepRun {
     }
 
     private void completeStep() {
-        if (design.hasMutation(COMPLETION_LOST) && context.random().drawBoolean(0.15)) {
+        if (design.hasMutation(COMPLETION_LOST) && context.random().drawBoolean(0.15) && permitReplacement()) {
             context.truth().noteDrop(grant);
             finishRun(Optional.empty());
-        } else if ((design.hasMutation(DOUBLE_RECOVERY) && grant.followsExit)
-                || (isStartedTwice() && worker.doubledSteps.add(grant.step))) {
+        } else if (((design.hasMutation(DOUBLE_RECOVERY) && grant.followsExit)
+                        || (isStartedTwice() && worker.doubledSteps.add(grant.step)))
+                && permitReplacement()) {
             finishRun(Optional.of(createUnclaimedGrant(grant.step)));
         } else {
             sendCommit();
         }
+    }
+
+    private boolean permitReplacement() {
+        // A twin can ask the store about a grant, but not about an execution that it started itself.
+        if (context.guard().isEnabled && !worker.table.isLatest(grant)) {
+            return false;
+        }
+        long namingNs = worker.process.getFirstNamingNs(
+                context.plan().getWorkflowOfStep(grant.step).index());
+        return context.guard().permitReplacement(grant)
+                || (design.expiry() == EngineDesign.Expiry.STEP_TIMEOUT
+                        && context.guard()
+                                .permitPrefetchTimeout(
+                                        grant,
+                                        Math.max(namingNs, worker.table.findReadyNs(grant.step)),
+                                        design.getLeaseDurationNs()));
     }
 
     private boolean isStartedTwice() {
@@ -148,9 +174,13 @@ final class StepRun {
         worker.store.sendRequest("commit", commit, this::continueWorkflow, () -> {
             if (design.hasMutation(UNCHECKED_RERUN)) {
                 context.truth().noteFailure(grant);
-                worker.process.scheduleAction(
-                        context.random().drawDelayNs(100, 5000),
-                        () -> finishRun(Optional.of(createUnclaimedGrant(grant.step))));
+                worker.process.scheduleAction(context.random().drawDelayNs(100, 5000), () -> {
+                    if (permitReplacement()) {
+                        finishRun(Optional.of(createUnclaimedGrant(grant.step)));
+                    } else {
+                        sendCommit();
+                    }
+                });
             } else {
                 handleFailure(design.commitFailurePolicy(), this::sendCommit);
             }
@@ -166,10 +196,15 @@ final class StepRun {
 
     /** Starts an execution of which the store knows nothing. If the store still has this run's grant, it completes. */
     private Grant createUnclaimedGrant(int step) {
+        return createLocalGrant(step, context.truth()::noteGrant);
+    }
+
+    private Grant createLocalGrant(int step, Consumer<Grant> listener) {
         var lease = new Lease();
         lease.extendUntil(Long.MAX_VALUE);
-        var unclaimed = new Grant(step, worker.process, lease, null, false, true);
-        context.truth().noteGrant(unclaimed);
+        var unclaimed =
+                new Grant(step, worker.process, context.guard().isEnabled ? grant.lease : lease, null, false, true);
+        listener.accept(unclaimed);
         worker.sendUpdate("commit", commit::get, () -> {});
         return unclaimed;
     }

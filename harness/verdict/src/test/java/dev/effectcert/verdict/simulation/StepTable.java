@@ -28,6 +28,7 @@ final class StepTable {
         boolean isAbandoned;
         long delayNs;
         long dueNs;
+        long submissionNs;
         Grant grant;
         Delivery delivery;
 
@@ -51,7 +52,7 @@ final class StepTable {
 
     /** Makes {@code step} wait until {@code dueNs}. A signal is a wait without an end, until it arrives. */
     void setDueTime(int step, long dueNs) {
-        rows.get(step).dueNs = dueNs;
+        rows.get(step).dueNs = Math.max(dueNs, context.getTimeNs());
     }
 
     /** Makes {@code step} wait for {@code delayNs} after its dependency. */
@@ -65,15 +66,21 @@ final class StepTable {
 
     void submitWorkflow(PlannedWorkflow workflow) {
         if (!getRows(workflow).getFirst().isSubmitted) {
-            getRows(workflow).forEach(row -> row.isSubmitted = true);
+            getRows(workflow).forEach(row -> {
+                row.isSubmitted = true;
+                row.submissionNs = context.getTimeNs();
+            });
             getRows(workflow).getFirst().awaitsDispatch = workflow.awaitsDispatch();
         } else if (design.hasMutation(RESUBMISSION_RESETS)) {
-            getRows(workflow).forEach(this::resetRow);
+            getRows(workflow).stream().filter(this::permitReset).forEach(this::resetRow);
         }
     }
 
     /** Returns the abandoned steps if {@code workflow} is complete. */
     Optional<List<Integer>> readCompletion(PlannedWorkflow workflow) {
+        if (getRows(workflow).stream().allMatch(row -> row.isComplete)) {
+            getRows(workflow).forEach(row -> context.truth().noteStatusRead(row.step));
+        }
         return Optional.of(getRows(workflow))
                 .filter(steps -> steps.stream().allMatch(row -> row.isComplete))
                 .map(steps -> steps.stream()
@@ -114,7 +121,8 @@ final class StepTable {
             if (design.hasMutation(LEAKED_RUNNING_ENTRY)
                     && row.grant != null
                     && !row.grant.owner.isAlive()
-                    && hasExpired(row.grant.lease)) {
+                    && hasExpired(row.grant.lease)
+                    && context.guard().permitReplacement(row.grant)) {
                 resetRow(row);
             }
             return false;
@@ -125,10 +133,25 @@ final class StepTable {
         if (row.grant == null) {
             return isDue(row.step);
         }
-        return hasExpired(row.grant.lease)
+        return (hasExpired(row.grant.lease) && permitTakeover(row.grant, claimant))
                 || (design.resumesOwnSteps()
                         && row.grant.owner.sender.host() == claimant.sender.host()
                         && row.grant.owner.sender.incarnation() < claimant.sender.incarnation());
+    }
+
+    /** A twin ends a lease early only after a loss, and never in favor of the owner that still runs the step. */
+    private boolean permitTakeover(Grant grant, HostProcess claimant) {
+        return !context.guard().isEnabled
+                || grant.lease.correctExpiryNs <= context.getTimeNs()
+                || (!claimant.equals(grant.owner) && context.guard().permitReplacement(grant));
+    }
+
+    /** Returns when {@code step}, which must be due, became claimable. */
+    long findReadyNs(int step) {
+        Row row = rows.get(step);
+        return row.dependencies.stream()
+                .mapToLong(context.truth()::getFirstAttemptNs)
+                .reduce(Math.max(row.submissionNs, row.dueNs), Math::max);
     }
 
     private boolean hasExpired(Lease lease) {
@@ -142,6 +165,7 @@ final class StepTable {
         boolean abandonsStep = row.grant == null
                 ? design.hasMutation(ABANDONMENT_WITHOUT_CAUSE)
                         && context.random().drawBoolean(0.1)
+                        && context.guard().permitAbandonment(step, findReadyNs(step))
                 : design.isAtMostOnce()
                         && !design.hasMutation(RERUN_INSTEAD_OF_ABANDONMENT)
                         && isClaimable(row, claimant);
@@ -163,6 +187,7 @@ final class StepTable {
         var grant = new Grant(
                 row.step, owner, lease, row.delivery, row.grant != null && !row.grant.owner.isAlive(), isDue(row.step));
         context.truth().noteGrant(grant);
+        row.dependencies.forEach(context.truth()::noteDependentGrant);
         owner.noteWorkflowId(context.plan().getWorkflowOfStep(row.step).index());
         if (!design.hasTakeover()) {
             lease.extendUntil(Long.MAX_VALUE);
@@ -174,8 +199,11 @@ final class StepTable {
     }
 
     boolean isCurrent(Grant grant) {
-        Row row = rows.get(grant.step);
-        return grant.equals(row.grant) && !row.isComplete;
+        return isLatest(grant) && !rows.get(grant.step).isComplete;
+    }
+
+    boolean isLatest(Grant grant) {
+        return grant.equals(rows.get(grant.step).grant);
     }
 
     Optional<Grant> reclaimStep(Grant grant) {
@@ -222,7 +250,7 @@ final class StepTable {
     }
 
     void releaseRunningSteps() {
-        rows.stream().filter(row -> !row.isComplete).forEach(this::revokeGrant);
+        rows.stream().filter(row -> !row.isComplete && permitReset(row)).forEach(this::revokeGrant);
     }
 
     void reopenCompletedWorkflows() {
@@ -235,6 +263,10 @@ final class StepTable {
         context.truth().noteCompletion(row.step);
         row.isComplete = true;
         enableDependents(row.step);
+    }
+
+    private boolean permitReset(Row row) {
+        return row.grant == null ? !context.guard().isEnabled : context.guard().permitReplacement(row.grant);
     }
 
     private void resetRow(Row row) {

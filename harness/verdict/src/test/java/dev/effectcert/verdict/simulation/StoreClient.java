@@ -217,6 +217,9 @@ final class StoreClient {
         public void sendReply() {
             crossServiceAgent(() -> context.runOnAgent(process.sender, () -> {
                 boolean isDiscarded = isWaiting && reply.isPresent() && network.discardReply();
+                if (isDiscarded || (isWaiting && reply.isEmpty())) {
+                    context.guard().noteDisconnection(getHost());
+                }
                 endWait();
                 interceptMessage(false, () -> deliverReply(isDiscarded));
             }));

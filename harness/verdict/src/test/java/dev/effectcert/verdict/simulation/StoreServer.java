@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The process that serves the {@link StepTable}. It can be slow or down, and loses no committed transaction. */
 final class StoreServer {
@@ -84,6 +85,7 @@ final class StoreServer {
 
     void crashServer() {
         isUp = false;
+        IntStream.range(0, Workload.HOST_COUNT).forEach(context.guard()::noteDisconnection);
         List.copyOf(pendingRequests).forEach(Request::resetConnection);
         pendingRequests.clear();
     }

@@ -37,6 +37,8 @@ final class Truth {
     private final Set<Grant> witnessedGrants = new HashSet<>();
     private final Set<Grant> grantsAfterCompletion = new HashSet<>();
     private final Set<Integer> completedSteps = new HashSet<>();
+    private final Map<Integer, Long> settlementTimesNs = new HashMap<>();
+    private final Map<Integer, Long> firstAttemptTimesNs = new HashMap<>();
     private final Set<Integer> stepsAbandonedAfterLoss = new HashSet<>();
 
     Truth(EventLoop loop, EngineDesign design) {
@@ -69,6 +71,59 @@ final class Truth {
         losses.putIfAbsent(grant, true);
     }
 
+    /**
+     * A twin gives up a lost execution. Its completion write is lost with it, which is possible only
+     * until the step is settled.
+     */
+    boolean tryWithdrawal(Grant grant) {
+        if (!design.isEffectivelyOnce()
+                || settlementTimesNs.getOrDefault(grant.step, Long.MAX_VALUE) <= loop.getTimeNs()
+                || !losses.getOrDefault(grant, true)
+                || !grant.equals(grantsByStep.get(grant.step).getLast())) {
+            return false;
+        }
+        completedSteps.remove(grant.step);
+        noteFailure(grant);
+        return true;
+    }
+
+    void noteStatusRead(int step) {
+        settlementTimesNs.put(step, loop.getTimeNs());
+    }
+
+    void noteDependentGrant(int step) {
+        settlementTimesNs.putIfAbsent(step, getFirstAttemptNs(step) + design.getMinTimeoutNs());
+    }
+
+    /** Returns the current time if {@code step} has had no attempt. */
+    long getFirstAttemptNs(int step) {
+        return firstAttemptTimesNs.getOrDefault(step, loop.getTimeNs());
+    }
+
+    /** A twin runs {@code execution} under {@code claim}, which it got before the step was due. */
+    void noteClaimAhead(Grant claim, Grant execution) {
+        List<Grant> grants = grantsByStep.get(claim.step);
+        grants.add(grants.indexOf(claim), execution);
+        grantTimesNs.put(execution, getGrantTimeNs(claim));
+        losses.put(execution, decideLoss(claim));
+    }
+
+    void noteLostAssignment(int step) {
+        stepsAbandonedAfterLoss.add(step);
+    }
+
+    long getGrantTimeNs(Grant grant) {
+        return grantTimesNs.get(grant);
+    }
+
+    boolean isFirstGrant(Grant grant) {
+        return grant.equals(grantsByStep.get(grant.step).getFirst());
+    }
+
+    boolean isWitnessed(Grant grant) {
+        return witnessedGrants.contains(grant);
+    }
+
     /** The owner dropped the step although nothing had failed. */
     void noteDrop(Grant grant) {
         losses.putIfAbsent(grant, false);
@@ -96,6 +151,7 @@ final class Truth {
             dueTimesNs.put(grant.step + 1, loop.getTimeNs() + timerNs);
         }
         witnessedGrants.add(grant);
+        firstAttemptTimesNs.putIfAbsent(grant.step, loop.getTimeNs());
         lastEventTimesNs.put(grant.step, loop.getTimeNs());
     }
 

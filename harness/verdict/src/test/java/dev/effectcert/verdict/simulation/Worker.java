@@ -100,6 +100,9 @@ final class Worker {
                 design.hasMutation(NO_HEARTBEAT) || (isStopping && design.hasMutation(HEARTBEATS_STOP_ON_DRAIN));
         Supplier<Boolean> renewLeases = () -> {
             for (Lease lease : leases) {
+                if (lease.correctExpiryNs <= context.getTimeNs()) {
+                    lease.lateRenewalNs = context.getTimeNs();
+                }
                 lease.correctExpiryNs = context.getTimeNs() + design.getLeaseDurationNs();
                 if (!isOmitted) {
                     lease.expiryNs = lease.correctExpiryNs;
@@ -205,6 +208,7 @@ final class Worker {
 
     void handleSigterm() {
         isStopping = true;
+        runs.stream().map(run -> run.grant).filter(context.truth()::isWitnessed).forEach(context.guard()::noteFailure);
         switch (design.shutdown()) {
             case EXIT -> process.exitProcess();
             case DRAIN -> {}
