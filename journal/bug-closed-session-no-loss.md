@@ -55,3 +55,32 @@ A second tester found three, each now with a case in `ExperimentLossesTest`.
 **A third reading** found that the fix for a session that times out behind a held reply accepted the idle close of any connection of that host, so a broken engine passed. The closed
 connection's latest request must now have the held message's shape. Two connections with that shape are still not told apart.
 Test: `ExperimentLossesTest.shouldDoubtTheIdleCloseOfAnotherConnectionThanTheHeldOne`.
+
+## Closes that excused a repeat without owning the step
+
+**Found by** reading, and by testers' leads.
+
+| Case | Fix | Python engine, before and after |
+|---|---|---|
+| The host closes any connection after half of a long hold | The record counts the host's other established connections. Only the owning or the last one proves a loss | A poll's timeout requeues running steps: `pass`, then `blocked` |
+| A keep-alive timeout ends the pooled connection that carried a session's claim | A silent idle close lists no workflow while a connection that never named one stays open | Slow steps are released: that repeat was excused, and is now undetermined |
+| A reopened stream ends after the repeat, or its host closes it, so the reopening was not counted | Reopenings count by when they opened, and a host's close records its shape | Scripted only |
+
+**Tests.** `ExperimentLossesTest.shouldExplainARepeatByAHostsLateCloseOnlyOfTheOwningOrLastConnection` and `shouldNotExplainARepeatByAReopenedStreamThatOutlastsIt`, and two in `LinkMonitorTest`.
+
+**Cost.** A correct engine is blocked if its host-wide session times out while another connection stays open. It is the twin of the first row: the same program with the timeout on its ping instead of its poll. Both connections are periodic
+and name no workflow, so only the request's name differs. With a timeout on both, it passes. `knownIssueCloseOfASessionThatNamesNoWorkflowBlocksACorrectEngine` expects the block.
+
+**Open.** The service's close of a connection that carried a claim still counts if it is announced, or if the real session has named some workflow. Treating every open connection as a rival there blocked three correct engines above.
+`LinkMonitorTest.knownIssueAnnouncedCloseOfAPooledConnectionListsItsClaims` expects it.
+
+## A session that times out in noise, and a held session's shape
+
+**Found by** an independent tester, on two correct engines.
+
+| Symptom | Cause | Fix and test in `ExperimentLossesTest` |
+|---|---|---|
+| `fail` after one lab stall of 1.5 s, in which a driver's timeout of 1 s discarded a row lock | A host's close counted only in a fault, and the stall was too short to cast doubt on a lease | A host's close in noise leaves doubt: `shouldDoubtASessionThatItsHostClosedInNoise` |
+| `blocked` when a session timed out behind a held ping that had a body | The close had the request's short shape, and the hold the message's longer one | The close records both: `shouldRecognizeTheHeldConnectionByTheShapeOfItsMessage` |
+
+**Cost.** A broken engine whose host closes a connection in noise is blocked for that repeat, and does not fail.

@@ -15,3 +15,5 @@ The variant was wrong: a displaced owner may start no other step, and the reset 
 **Test.** `EnumeratorTest.shouldDisplaceOwnerOfAConnectionByAReset`. The tester's case now fails.
 
 **Cost.** About 12 more experiments for such an engine.
+
+A tester's PostgreSQL engine with advisory locks and no fence had been only `blocked` under `quick`. The same build now fails on seed 1, by three repeats in `restart-after-takeover`.

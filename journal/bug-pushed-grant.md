@@ -17,3 +17,6 @@ without such a message, and a peer's pause or partition that ends as the executi
 
 An independent tester showed that leaving out the other replies failed a correct engine whose peers probe a workflow's owner. Such a hold is now recorded as `ownReply`. It is a fact if the execution was already under way,
 since the reply then acknowledges no grant, and otherwise leaves doubt. So the coordinator above is blocked and no longer fails. Test: `ExperimentLossesTest.shouldExplainATakeoverByTheHoldOfARunningOwnersReply`.
+
+**Open.** The reply need not be to a probe. A Python engine that evicts a healthy owner when a progress request times out did so in 12 workflows. No repeat failed, and one undetermined repeat alone blocked the run.
+Both requests recur during a step and name the workflow, and the eviction follows either after a lease, so the records differ only in a request's name. Test: `ExperimentLossesTest.knownIssueHeldReplyToAnyRequestOfAPeerExcusesATakeover`.

@@ -426,6 +426,30 @@ class ExperimentLossesTest {
     }
 
     @Test
+    void shouldRecognizeTheHeldConnectionByTheShapeOfItsMessage() {
+        var traffic = new ConnectionClosed.Traffic("ping", 0, 1_800_000_000L, false, List.of(), "ping keepalive");
+        scriptConnectionOwnership()
+                .addEvent(2105, new MessageHeld(A, "ping keepalive", false, false, 0, false, 1_805_000_000L))
+                .addEvent(1800, new ConnectionClosed(A, false, false, false, traffic))
+                .assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    /** The noise is too short to cast doubt on a lease. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, 410, REPEAT_DURING_LAB_NOISE",
+        "false, 410, UNDETERMINED_REPEAT",
+        "true, 1500, UNJUSTIFIED_REPEAT"
+    })
+    void shouldDoubtASessionThatItsHostClosedInNoise(boolean isLabStall, long closeMs, Reason expected) {
+        StepScript script = rerunAtGate(scriptStepOfConnection(), B, closeMs + 100, 3000)
+                .addEvent(closeMs, new ConnectionClosedByHost(A, 9_000_000_000L));
+
+        (isLabStall ? script.stallAgent(100, 400) : script.delayService(A, "ping", 100, 400, 300))
+                .assertRepeat(expected);
+    }
+
+    @Test
     void shouldDoubtTheIdleCloseOfAnotherConnectionThanTheHeldOne() {
         scriptConnectionOwnership()
                 .addEvent(2105, new MessageHeld(A, "ping", false, false, 0, false, 1_805_000_000L))
@@ -433,14 +457,70 @@ class ExperimentLossesTest {
                 .assertRepeat(UNDETERMINED_REPEAT);
     }
 
-    /** A session for the whole host names no workflow either. */
+    /** A session for the whole host names no workflow, so it can be any connection that stays open. */
+    @ParameterizedTest
+    @CsvSource({"false, 1, UNDETERMINED_REPEAT", "false, 0, EXPLAINED_REPEAT", "true, 1, EXPLAINED_REPEAT"})
+    void shouldExplainARepeatByAHostsLateCloseOnlyOfTheOwningOrLastConnection(
+            boolean isOwner, int otherConnectionCount, Reason expected) {
+        StepScript script = scriptStepOfConnection();
+        List<Integer> workflows = isOwner
+                ? List.of(script.history.plan.getWorkflowOfStep(script.step).index())
+                : List.of();
+        script.holdAtGate(A, "first", 5, 3500)
+                .partitionHost(A, Partition.Target.SERVICES, 20, 3000)
+                .addEvent(
+                        1500,
+                        new ConnectionClosedByHost(
+                                A, 9_000_000_000L, 5_000_000_000L, workflows, "poll", otherConnectionCount))
+                .sendEffect(B, "second", 2100)
+                .sendEffect(A, "first", 3600)
+                .assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1010, false, UNDETERMINED_REPEAT", "1010, true, UNDETERMINED_REPEAT", "2500, false, EXPLAINED_REPEAT"})
+    void shouldNotExplainARepeatByAReopenedStreamThatOutlastsIt(
+            long reopenedMs, boolean isClosedByHost, Reason expected) {
+        StepScript script = scriptConnectionOwnership().closeSession(A, "watch", 0, 1000, true);
+        if (isClosedByHost) {
+            List<Integer> workflows =
+                    List.of(script.history.plan.getWorkflowOfStep(script.step).index());
+            script.addEvent(
+                    3000, new ConnectionClosedByHost(A, (3000 - reopenedMs) * 1_000_000, null, workflows, "watch", 0));
+        } else {
+            script.closeSession(A, "watch", reopenedMs, 3000, true);
+        }
+
+        script.assertRepeat(expected);
+    }
+
+    /**
+     * The host's session times out while its poll connection stays open, and neither names the workflow. A broken engine
+     * that requeues its steps when the poll times out leaves the same records.
+     */
     @Test
-    void knownIssueHostsLateCloseOfAnUnrelatedConnectionExcusesARepeat() {
+    void knownIssueCloseOfASessionThatNamesNoWorkflowBlocksACorrectEngine() {
         Reason reason = scriptStepOfConnection()
                 .holdAtGate(A, "first", 5, 3500)
                 .partitionHost(A, Partition.Target.SERVICES, 20, 3000)
-                .addEvent(1500, new ConnectionClosedByHost(A, 9_000_000_000L, 1_400_000_000L, List.of()))
-                .sendEffect(B, "second", 2100)
+                .addEvent(1500, new ConnectionClosedByHost(A, 9_000_000_000L, 1_400_000_000L, List.of(), "ping", 1))
+                .sendEffect(B, "second", 3100)
+                .sendEffect(A, "first", 3600)
+                .getRepeat()
+                .reason();
+
+        assertThatThrownBy(() -> assertThat(reason).isEqualTo(EXPLAINED_REPEAT))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("UNDETERMINED_REPEAT");
+    }
+
+    /** The peer takes the step over because a status request timed out. A liveness probe leaves the same records. */
+    @Test
+    void knownIssueHeldReplyToAnyRequestOfAPeerExcusesATakeover() {
+        Reason reason = scriptStep()
+                .holdAtGate(A, "first", 5, 3500)
+                .addEvent(3000, new MessageHeld(A, "status", true, false, 0, true, 2_700_000_000L, 0L))
+                .sendEffect(B, "second", 2600)
                 .sendEffect(A, "first", 3600)
                 .getRepeat()
                 .reason();

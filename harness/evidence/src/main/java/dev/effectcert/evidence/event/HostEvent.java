@@ -99,8 +99,19 @@ public sealed interface HostEvent extends Event {
          * @param workflows at most 256, the most recently named. For a peer's connection with a request pending, those that
          *     the host had exchanged with that peer. Otherwise, under connection ownership, those that the connection
          *     had named and that no other open connection of the host can own
+         * @param messageShape the {@link MessageHeld#shape} of {@code request}; null unless it was intercepted
          */
-        public record Traffic(String request, long waitNs, long ageNs, boolean toPeer, List<Integer> workflows) {}
+        public record Traffic(
+                String request,
+                long waitNs,
+                long ageNs,
+                boolean toPeer,
+                List<Integer> workflows,
+                @Nullable String messageShape) {
+            public Traffic(String request, long waitNs, long ageNs, boolean toPeer, List<Integer> workflows) {
+                this(request, waitNs, ageNs, toPeer, workflows, null);
+            }
+        }
     }
 
     /**
@@ -108,14 +119,24 @@ public sealed interface HostEvent extends Event {
      *
      * @param requestAgeNs the time since the start of its latest request; null if it had none
      * @param workflows those that it had named, and that no other open connection of the host can own
+     * @param request the shape of its latest request; empty if it had none
+     * @param otherConnectionCount under connection ownership, how many other open connections of the host can be a session
      */
     record ConnectionClosedByHost(
             Sender sender,
             long ageNs,
             @Nullable Long requestAgeNs,
-            @Nullable List<Integer> workflows) implements HostEvent {
+            @Nullable List<Integer> workflows,
+            @Nullable String request,
+            @Nullable Integer otherConnectionCount)
+            implements HostEvent {
         public ConnectionClosedByHost(Sender sender, long ageNs) {
-            this(sender, ageNs, null, null);
+            this(sender, ageNs, null, List.of());
+        }
+
+        /** Describes the close of a host's only connection. */
+        public ConnectionClosedByHost(Sender sender, long ageNs, @Nullable Long requestAgeNs, List<Integer> workflows) {
+            this(sender, ageNs, requestAgeNs, workflows, "", 0);
         }
     }
 

@@ -28,6 +28,11 @@ public final class Request {
                 redactor.redactShape(shapeFunction.apply(new String(text, StandardCharsets.ISO_8859_1))));
     }
 
+    /** Returns the longer shape under which experiments know the request, or null unless it was intercepted. */
+    public @Nullable String getMessageShape() {
+        return exchange == null ? null : exchange.shape();
+    }
+
     /** Returns whether the protocol requires a reply. Otherwise the client may not be waiting at all. */
     public boolean isFramed() {
         return isFramed;

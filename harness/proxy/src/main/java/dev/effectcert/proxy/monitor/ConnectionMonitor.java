@@ -178,7 +178,7 @@ final class ConnectionMonitor implements ConnectionObserver {
         }
         switch (cause) {
             case CLIENT -> {
-                host.recordClosureByHost(openedNs, lastRequestNs, this::listOwnedWorkflows);
+                host.recordClosureByHost(openedNs, lastRequestNs, () -> describeTraffic(listOwnedWorkflows()));
                 if (isPushing && host.isRecent(lastIncomingNs)) {
                     // The message may have told the host to leave. Nothing proves that, so no workflow is listed.
                     recordOrderlyClosure(List::of);
@@ -207,10 +207,18 @@ final class ConnectionMonitor implements ConnectionObserver {
                 isRequestPending,
                 !isRequestPending && !startTimesNs.isEmpty(),
                 /* isAfterMessage= */ false,
-                describeTraffic(
-                        isRequestPending && kind == LinkKind.OUTGOING_PEER
-                                ? host.workflows.listPeerWorkflows(target)
-                                : listOwnedWorkflows()));
+                describeTraffic(listInterruptedWorkflows(isRequestPending)));
+    }
+
+    private List<Integer> listInterruptedWorkflows(boolean isRequestPending) {
+        if (isRequestPending && kind == LinkKind.OUTGOING_PEER) {
+            return host.workflows.listPeerWorkflows(target);
+        }
+        // A keep-alive timeout silently ends a pooled connection that carried a claim on behalf of another, the
+        // session.
+        boolean mayBePooled =
+                startTimesNs.isEmpty() && !host.isRecent(lastOutgoingNs) && host.workflows.hasPossibleHostSession();
+        return mayBePooled ? List.of() : listOwnedWorkflows();
     }
 
     /** A lease outlives an orderly end, and a connection that ends with its only reply has held nothing. */
@@ -239,6 +247,7 @@ final class ConnectionMonitor implements ConnectionObserver {
                 unanswered == null ? 0 : nowNs - unanswered.getValue(),
                 nowNs - openedNs,
                 kind == LinkKind.OUTGOING_PEER,
-                workflows);
+                workflows,
+                request == null ? null : request.getMessageShape());
     }
 }

@@ -9,7 +9,6 @@ import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.LinkObserver;
 import dev.effectcert.proxy.LinkTarget;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -109,12 +108,19 @@ public final class LinkMonitor implements LinkObserver {
     }
 
     /** A young connection cannot have timed out in a hold, and some hosts open one for each request. */
-    void recordClosureByHost(long openedNs, @Nullable Long lastRequestNs, Supplier<List<Integer>> workflows) {
+    void recordClosureByHost(
+            long openedNs, @Nullable Long lastRequestNs, Supplier<ConnectionClosed.Traffic> describer) {
         long nowNs = getTimeNs();
         boolean isYoung = hasConnectionOwnership() ? isRecent(openedNs) : isShortLived(openedNs);
         if (!isStopped && !isYoung) {
+            ConnectionClosed.Traffic traffic = describer.get();
             recorder.recordEvent(new ConnectionClosedByHost(
-                    sender, nowNs - openedNs, lastRequestNs == null ? null : nowNs - lastRequestNs, workflows.get()));
+                    sender,
+                    nowNs - openedNs,
+                    lastRequestNs == null ? null : nowNs - lastRequestNs,
+                    traffic.workflows(),
+                    traffic.request(),
+                    workflows.countPossibleSessions()));
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tells which workflows of one incarnation a closed connection concerns. Confined to its event loop. */
 final class LinkWorkflows {
@@ -33,6 +34,21 @@ final class LinkWorkflows {
     /** Omits incoming connections, which do not show which peer opened them. */
     List<Integer> listPeerWorkflows(LinkTarget peer) {
         return List.copyOf(getPeerWorkflows(peer));
+    }
+
+    /** Counts the open connections that can hold a grant. */
+    int countPossibleSessions() {
+        return (int) streamPossibleSessions().count();
+    }
+
+    /** Returns whether one of those has named no workflow, as a session for the whole host need not. */
+    boolean hasPossibleHostSession() {
+        return streamPossibleSessions()
+                .anyMatch(connection -> connection.getShapesByWorkflow().isEmpty());
+    }
+
+    private Stream<ConnectionMonitor> streamPossibleSessions() {
+        return answeredConnections.stream().filter(ConnectionMonitor::hasOutlivedReply);
     }
 
     /**

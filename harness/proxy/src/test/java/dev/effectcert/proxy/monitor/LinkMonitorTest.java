@@ -2,6 +2,7 @@ package dev.effectcert.proxy.monitor;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
@@ -229,6 +230,46 @@ class LinkMonitorTest {
         assertThat(listClosedWorkflows()).containsExactly(List.of(1), List.of());
     }
 
+    @Test
+    void shouldListNoWorkflowForASilentIdleCloseBesideAPossibleHostSession() {
+        new Link(LinkKind.SERVICE).sendRequest(0, "/session").sendReply(1, "");
+        new Link(LinkKind.CLAIM)
+                .sendRequest(10, "/lock/" + WorkflowIds.formatId(1))
+                .sendReply(11, "")
+                .closeConnection(1500, CloseCause.SERVER);
+
+        assertThat(listClosedWorkflows()).containsExactly(List.of());
+    }
+
+    /** The announced end of a lock's session, beside a health check, has the same traffic. */
+    @Test
+    void knownIssueAnnouncedCloseOfAPooledConnectionListsItsClaims() {
+        new Link(LinkKind.SERVICE).sendRequest(0, "/session").sendReply(1, "");
+        new Link(LinkKind.CLAIM)
+                .sendRequest(10, "/claim/" + WorkflowIds.formatId(1))
+                .sendReply(11, "")
+                .closeConnection(1500, CloseCause.REQUESTED_BY_SERVER);
+        List<Integer> workflows = listClosedWorkflows().getFirst();
+
+        assertThatThrownBy(() -> assertThat(workflows).isEmpty())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("[1]");
+    }
+
+    @Test
+    void shouldCountTheEstablishedConnectionsThatOutlastAHostsClose() {
+        Link first = openSession(0, 1);
+        Link second = openSession(10, 2);
+        first.closeConnection(1000, CloseCause.CLIENT);
+        openSession(1001, 3);
+        second.closeConnection(1010, CloseCause.CLIENT);
+
+        assertThat(recorder.events)
+                .filteredOn(ConnectionClosedByHost.class::isInstance)
+                .map(event -> ((ConnectionClosedByHost) event).otherConnectionCount())
+                .containsExactly(1, 0);
+    }
+
     private Link openSession(long timeMs, int workflow) {
         setTime(timeMs);
         return new Link(LinkKind.SERVICE)
@@ -241,7 +282,8 @@ class LinkMonitorTest {
         new Link(LinkKind.CLAIM).sendRequest(100, "/ping").sendReply(101, "").closeConnection(400, CloseCause.CLIENT);
 
         assertThat(recorder.events)
-                .containsExactly(new ConnectionClosedByHost(HOST, 400_000_000, 300_000_000L, List.of()));
+                .containsExactly(
+                        new ConnectionClosedByHost(HOST, 400_000_000, 300_000_000L, List.of(), "GET /ping", 0));
     }
 
     @Test

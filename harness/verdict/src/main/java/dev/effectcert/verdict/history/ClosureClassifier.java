@@ -10,6 +10,7 @@ import dev.effectcert.verdict.history.Disturbance.Kind;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -120,7 +121,8 @@ final class ClosureClassifier {
     /** A message's hold silences only its own connection. It can end as soon as a successor begins, so only its length before the close counts. */
     private boolean canEndSession(Disturbance hold, Traffic traffic, long closeNs) {
         return hold.kind().isHeldMessage()
-                ? traffic.request().equals(shapesByHold.get(hold.records().getFirst()))
+                ? Objects.requireNonNullElse(traffic.messageShape(), traffic.request())
+                                .equals(shapesByHold.get(hold.records().getFirst()))
                         && closeNs - hold.getStartNs()
                                 >= plan.getStallThreshold().toNanos()
                 : cutsOffHost(hold) && hold.period().getLengthNs() >= getLongHoldNs(plan);

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,6 +32,9 @@ import java.util.stream.Stream;
 public final class LinkDisturbances {
     private static final int NO_WORKFLOW = -1;
 
+    /** Identifies the connections of {@code sender} that seemed to own {@code workflow}, by their latest request. */
+    private record SessionKey(Sender sender, int workflow, String request) {}
+
     /** Holds the disjoint periods of each kind by their ends. */
     private final Map<Sender, Map<Kind, NavigableMap<Long, Disturbance>>> bySender = new HashMap<>();
 
@@ -39,6 +43,7 @@ public final class LinkDisturbances {
 
     private final Map<Sender, NavigableMap<Long, List<Closure>>> closuresBySender = new HashMap<>();
 
+    private final Map<SessionKey, List<Long>> openingTimesNs = new HashMap<>();
     private final long stallNs;
 
     LinkDisturbances(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
@@ -47,7 +52,8 @@ public final class LinkDisturbances {
         addWaits(plan, log, shapes, disturbances);
         addClosedConnections(log, new ClosureClassifier(plan, log, clocks, shapes, disturbances));
         if (plan.getManifest().hasConnectionOwnership()) {
-            addTimedOutConnections(plan, log, disturbances);
+            addOpenings(log);
+            addTimedOutConnections(plan, log, clocks, disturbances);
         }
         for (Recorded<StatusDelayed> delay : log.listEvents(StatusDelayed.class)) {
             addDisturbance(Disturbance.createMeasured(
@@ -109,7 +115,7 @@ public final class LinkDisturbances {
         for (Closure closure : closures) {
             if (closure.minStartNs() <= startNs) {
                 boolean isFact = closure.provesLoss().test(workflow)
-                        && countReopenings(closure, closures, workflow) < executionCount;
+                        && countReopenings(closure, sender, workflow, window.maxNs()) < executionCount;
                 Kind kind = isFact ? Kind.CLOSED_LINK : closure.getDoubtKind();
                 mergeDisturbance(
                         isFact ? facts : doubts, Disturbance.createMeasured(kind, sender, closure.record(), delayNs));
@@ -118,14 +124,40 @@ public final class LinkDisturbances {
         return Stream.concat(facts.values().stream(), doubts.values().stream()).toList();
     }
 
-    private static long countReopenings(Closure closure, List<Closure> closures, int workflow) {
-        Optional<String> shape = closure.findOwningShape(workflow);
-        return shape.isEmpty()
-                ? 0
-                : closures.stream()
-                        .filter(later -> later.minStartNs() > closure.record().timeNs()
-                                && later.findOwningShape(workflow).equals(shape))
-                        .count();
+    /** A connection that was opened by {@code endNs} counts whenever it ended, and whichever side ended it. */
+    private long countReopenings(Closure closure, Sender sender, int workflow, long endNs) {
+        return closure.findOwningShape(workflow).stream()
+                .flatMap(shape ->
+                        openingTimesNs.getOrDefault(new SessionKey(sender, workflow, shape), List.of()).stream())
+                .filter(openedNs -> closure.record().timeNs() < openedNs && openedNs <= endNs)
+                .count();
+    }
+
+    private void addOpenings(RunLog log) {
+        for (Recorded<ConnectionClosed> record : log.listEvents(ConnectionClosed.class)) {
+            ConnectionClosed.Traffic traffic = record.event().traffic();
+            if (traffic != null && !record.event().requestPending()) {
+                addOpening(
+                        record.event().sender(),
+                        traffic.workflows(),
+                        traffic.request(),
+                        record.timeNs() - traffic.ageNs());
+            }
+        }
+        for (Recorded<ConnectionClosedByHost> record : log.listEvents(ConnectionClosedByHost.class)) {
+            ConnectionClosedByHost closed = record.event();
+            List<Integer> workflows = closed.workflows();
+            String request = closed.request();
+            if (workflows != null && request != null) {
+                addOpening(closed.sender(), workflows, request, record.timeNs() - closed.ageNs());
+            }
+        }
+    }
+
+    private void addOpening(Sender sender, List<Integer> workflows, String request, long openedNs) {
+        workflows.forEach(workflow -> openingTimesNs
+                .computeIfAbsent(new SessionKey(sender, workflow, request), _ -> new ArrayList<>())
+                .add(openedNs));
     }
 
     /** Returns whether {@link #listClosures} has a proven loss of a host that is held, and so reopens nothing. */
@@ -202,7 +234,7 @@ public final class LinkDisturbances {
      * A host may close a connection whose heartbeats the harness has held, and so lose the steps that it owns through it.
      * One hold is one loss, however many connections either side closes.
      */
-    private void addTimedOutConnections(Plan plan, RunLog log, Disturbances disturbances) {
+    private void addTimedOutConnections(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
         long timeoutNs = ClosureClassifier.getLongHoldNs(plan);
         Set<List<RecordId>> usedHolds = new HashSet<>();
         for (Recorded<ConnectionClosedByHost> closure : log.listEvents(ConnectionClosedByHost.class)) {
@@ -211,19 +243,40 @@ public final class LinkDisturbances {
             List<Disturbance> holds = ClosureClassifier.streamHolds(sender, closure.getAgent(), disturbances)
                     .filter(hold -> openedNs <= hold.getStartNs() && closure.timeNs() <= hold.getEndNs() + stallNs)
                     .toList();
-            List<Integer> workflows = closure.event().workflows();
-            if (workflows != null && holds.stream().anyMatch(hold -> hasHeldRequest(hold, closure))) {
-                addClosure(sender, new Closure(closure, openedNs, workflows::contains));
-            }
-            holds.stream()
+            Optional<Disturbance> longHold = holds.stream()
                     .filter(hold -> hold.period().getLengthNs() >= timeoutNs
                             && hold.getStartNs() + timeoutNs / 2 <= closure.timeNs())
-                    .findFirst()
+                    .findFirst();
+            // A session for the whole host names no workflow, so it can be any connection that is still open.
+            boolean isLastConnection = Objects.equals(closure.event().otherConnectionCount(), 0);
+            List<Integer> workflows = closure.event().workflows();
+            if (workflows != null
+                    && ((longHold.isPresent() && !isLastConnection)
+                            || holds.stream().anyMatch(hold -> hasHeldRequest(hold, closure)))) {
+                addClosure(sender, new Closure(closure, openedNs, workflows::contains));
+            } else if (longHold.isEmpty() && followsNoise(closure, clocks, disturbances)) {
+                addClosure(sender, new Closure(closure, openedNs, _ -> false));
+            }
+            longHold.filter(_ -> isLastConnection)
                     .filter(hold -> !hasProvenClosure(sender, hold.period(), NO_WORKFLOW, hold.getStartNs()))
                     .filter(hold -> usedHolds.add(hold.records()))
                     .ifPresent(_ -> addDisturbance(Disturbance.createMeasured(
                             Kind.CLOSED_HOLD, sender, closure, stallNs / Disturbance.RECORD_DELAY_DIVISOR)));
         }
+    }
+
+    /** Noise of any length can have exceeded the timeout of the store's driver. */
+    private boolean followsNoise(Recorded<ConnectionClosedByHost> closure, Clocks clocks, Disturbances disturbances) {
+        Sender sender = closure.event().sender();
+        TimeRange period = new TimeRange(
+                closure.timeNs() - Math.min(stallNs, closure.event().ageNs()), closure.timeNs());
+        Stream.Builder<Disturbance> causes = Stream.builder();
+        forEachOfSender(sender, period, causes);
+        disturbances.forEachOfHost(sender.host(), closure.getAgent(), causes);
+        return causes.build()
+                .filter(cause -> cause.kind().isNoise())
+                .anyMatch(cause ->
+                        cause.period().overlapsRange(clocks.convertRange(period, closure.getAgent(), cause.agent())));
     }
 
     /** No manifest declares the timeout of a store's driver, so any wait for a request of the hold can have exceeded it. */
