@@ -18,3 +18,18 @@ member cannot afford; I did not measure the two changes apart.
 no client can remove that. A timeout reports an unknown outcome, never a wrong one.
 
 **Test.** `CommandSenderTest.shouldNotRepeatCommandWhileTheLeaderMayStillCommitIt`.
+
+## The timeout of `RegistryFaultTest`
+
+At a load average above 200 on 32 cores, `shouldStayLinearizableWhileMembersFailUnderLoad` saw fewer than 20 writes within 60 s of restarting all three members. The times of that run's files show where the minute went.
+Time 0 is the last file change that is known to precede the restart.
+
+| Time | Event |
+|---|---|
+| 27 to 30 s | The JVMs have started, and lock their storage |
+| 44 s | The vote of the last term; no other leader wrote anything after the restart |
+| 50 to 56 s | The members have applied the 1,461 entries of their logs |
+| 62 s | 91 commands are in all three logs, and the test has ended |
+
+So the registry was serving when the test gave up, and the cause is the speed of three cold JVMs, not a stuck election. With 14 busy loops on its 2 cores, all 21 cases passed, in 1,169 s.
+Nothing was changed. The test's members start without the class cache that the launcher gives the daemons.

@@ -4,6 +4,7 @@ import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import io.vertx.core.AsyncResult;
+import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -25,8 +27,9 @@ final class CommandSender implements AutoCloseable {
     private static final Duration RESPONSE_WAIT = Duration.ofMillis(750);
 
     /** Outlasts the leader's wait for a commit, because a second attempt would append the command again. */
-    private static final Duration INITIAL_ATTEMPT_TIMEOUT = RaftSettings.REQUEST_TIMEOUT.plusSeconds(1);
+    static final Duration INITIAL_ATTEMPT_TIMEOUT = RaftSettings.REQUEST_TIMEOUT.plusSeconds(1);
 
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
@@ -34,7 +37,7 @@ final class CommandSender implements AutoCloseable {
     private final JsonClient client;
     private final List<Address> members;
     private final Duration timeout;
-    private volatile int leaderIndex;
+    private volatile Route lastRoute = new Route(0, Set.of());
 
     CommandSender(JsonClient client, List<Address> members, Duration timeout) {
         this.client = client;
@@ -58,13 +61,23 @@ final class CommandSender implements AutoCloseable {
         client.close();
     }
 
-    private record Attempt(int memberIndex, long startOffsetNs, AsyncResult<Reply> result) {}
+    /** The member forwards the command unless {@code unreachableIndexes} is empty. */
+    private record Route(int memberIndex, Set<Integer> unreachableIndexes) {}
+
+    private record Attempt(Route route, long startOffsetNs, AsyncResult<Reply> result) {}
 
     /** The retry state of one command, owned by the calling thread. */
     private final class Call {
         private final Command command;
         private final long startNs = System.nanoTime();
         private final Set<Integer> pendingIndexes = new HashSet<>();
+
+        /** Pings add to this set from the event loop. */
+        private final Set<Integer> unreachableIndexes = ConcurrentHashMap.newKeySet();
+
+        /** The members whose last response, to a direct attempt, was that they do not lead. */
+        private final Set<Integer> followerIndexes = new HashSet<>();
+
         private final BlockingQueue<Attempt> endedAttempts = new LinkedBlockingQueue<>();
         private final Map<Address, String> failures = new HashMap<>();
         private long attemptTimeoutNs = INITIAL_ATTEMPT_TIMEOUT.toNanos();
@@ -88,11 +101,17 @@ final class CommandSender implements AutoCloseable {
 
         /** Has at most one attempt in progress for each member, and takes the first reply. */
         Reply awaitReply() throws InterruptedException {
-            for (int index = leaderIndex; getRemainingNs() > 0; index = (index + 1) % members.size()) {
+            Route firstRoute = lastRoute;
+            unreachableIndexes.addAll(firstRoute.unreachableIndexes());
+            followerIndexes.add(firstRoute.memberIndex());
+            for (int index = firstRoute.memberIndex(); getRemainingNs() > 0; index = (index + 1) % members.size()) {
                 Reply reply = null;
                 if (pendingIndexes.add(index)) {
                     startAttempt(index);
                     reply = awaitAttempt(RESPONSE_WAIT.toNanos());
+                    if (reply == null && pendingIndexes.contains(index)) {
+                        startPing(index);
+                    }
                 }
                 if (reply == null) {
                     // Fast retries would take the processors that starved members need for their election.
@@ -108,14 +127,27 @@ final class CommandSender implements AutoCloseable {
                     "outcome unknown: no registry leader responded within " + timeout.toMillis() + " ms: " + failures);
         }
 
+        /** A leader that is only slow to commit responds, and so gets no second copy of the command through a follower. */
+        private void startPing(int index) {
+            RaftRoutes.pingMember(client, members.get(index), PING_TIMEOUT).onSuccess(hasResponded -> {
+                if (!hasResponded) {
+                    unreachableIndexes.add(index);
+                }
+            });
+        }
+
         private void startAttempt(int index) {
             long startOffsetNs = getElapsedNs();
-            client.callEndpointAsync(
+            Route route = new Route(index, followerIndexes.remove(index) ? Set.copyOf(unreachableIndexes) : Set.of());
+            Duration attemptTimeout = Duration.ofNanos(Math.min(attemptTimeoutNs, getRemainingNs()));
+            Future<Reply> reply = route.unreachableIndexes().isEmpty()
+                    ? client.callEndpointAsync(members.get(index), Command.ENDPOINT, command, attemptTimeout)
+                    : client.callEndpointAsync(
                             members.get(index),
-                            Command.ENDPOINT,
-                            command,
-                            Duration.ofNanos(Math.min(attemptTimeoutNs, getRemainingNs())))
-                    .onComplete(result -> endedAttempts.add(new Attempt(index, startOffsetNs, result)));
+                            ForwardedCommand.ENDPOINT,
+                            new ForwardedCommand(command, route.unreachableIndexes()),
+                            attemptTimeout);
+            reply.onComplete(result -> endedAttempts.add(new Attempt(route, startOffsetNs, result)));
         }
 
         /** Returns null if no attempt ends within {@code waitNs}, or the first that does has failed. */
@@ -124,14 +156,24 @@ final class CommandSender implements AutoCloseable {
             if (attempt == null) {
                 return null;
             }
-            pendingIndexes.remove(attempt.memberIndex());
+            int index = attempt.route().memberIndex();
+            pendingIndexes.remove(index);
             if (attempt.result().succeeded()) {
-                leaderIndex = attempt.memberIndex();
+                lastRoute = attempt.route();
                 return attempt.result().result();
             }
             Throwable failure = attempt.result().cause();
             hasUnknownAttempt |= !(failure instanceof HttpStatusException refusal) || refusal.getStatus() >= 500;
-            failures.put(members.get(attempt.memberIndex()), String.valueOf(failure.getMessage()));
+            if (failure instanceof HttpStatusException response) {
+                unreachableIndexes.remove(index);
+                if (response.getStatus() == Command.NOT_LEADER_STATUS
+                        && attempt.route().unreachableIndexes().isEmpty()) {
+                    followerIndexes.add(index);
+                }
+            } else {
+                unreachableIndexes.add(index);
+            }
+            failures.put(members.get(index), String.valueOf(failure.getMessage()));
             if (getElapsedNs() - attempt.startOffsetNs() >= attemptTimeoutNs) {
                 attemptTimeoutNs *= 2;
             }

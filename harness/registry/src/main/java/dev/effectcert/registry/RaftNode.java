@@ -45,18 +45,26 @@ final class RaftNode implements AutoCloseable {
     private final RecoveryGuard guard;
     private final TermBackup termBackup;
     private final ElectionTimeouts timeouts;
+    private final CommandForwarder forwarder;
     private final Semaphore logPermit = new Semaphore(1);
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
     private volatile boolean isReloadRequested;
 
-    private RaftNode(RaftServer server, RegistryState state, RecoveryGuard guard, TermBackup termBackup)
+    private RaftNode(
+            RaftServer server,
+            RegistryState state,
+            RecoveryGuard guard,
+            TermBackup termBackup,
+            JsonClient client,
+            List<Address> members)
             throws IOException {
         this.guard = guard;
         this.termBackup = termBackup;
         this.server = server;
         this.state = state;
         division = server.getDivision(GROUP.getGroupId());
+        forwarder = new CommandForwarder(division, client, members);
         timeouts = new ElectionTimeouts(factor -> ElectionTimeouts.applyFactor(division, factor), System.nanoTime());
     }
 
@@ -81,7 +89,7 @@ final class RaftNode implements AutoCloseable {
                     .setStateMachine(new RegistryStateMachine(state))
                     .build();
             server.start();
-            RaftNode node = new RaftNode(server, state, guard, termBackup);
+            RaftNode node = new RaftNode(server, state, guard, termBackup, client, members);
             transport.setReplyListener(node::recordReply);
             node.checkLogFollowsSnapshot();
             termBackup.saveTerm();
@@ -94,6 +102,10 @@ final class RaftNode implements AutoCloseable {
 
     RecoveryGuard getGuard() {
         return guard;
+    }
+
+    CommandForwarder getForwarder() {
+        return forwarder;
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
@@ -112,6 +124,7 @@ final class RaftNode implements AutoCloseable {
     MessageLite updateLog(long leaderTerm, CheckedFunction<RaftServer, MessageLite, IOException> update)
             throws IOException {
         checkAllowed(guard.allowsLeader(leaderTerm), leaderTerm);
+        forwarder.checkLeaderReachable(leaderTerm);
         if (!logPermit.tryAcquire()) {
             throw new IOException("an earlier log update is in progress");
         }

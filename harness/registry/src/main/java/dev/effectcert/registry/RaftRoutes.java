@@ -1,10 +1,14 @@
 package dev.effectcert.registry;
 
+import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Empty;
 import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.HttpStatusException;
+import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
+import io.vertx.core.Future;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -21,6 +25,8 @@ final class RaftRoutes {
     static final String INSTALL_SNAPSHOT = "install-snapshot";
 
     private static final String PATH_PREFIX = "/registry/v1/members/";
+    private static final Endpoint<Empty, Empty> PING_ENDPOINT =
+            new Endpoint<>("/registry/v1/ping", Empty.class, Empty.class);
 
     private final Supplier<RaftNode> node;
 
@@ -44,7 +50,19 @@ final class RaftRoutes {
         return new Endpoint<>(PATH_PREFIX + memberIndex + "/reload", Empty.class, Empty.class);
     }
 
+    /** Completes with true if {@code member} sends any response within {@code timeout}. It does not wait for its disk. */
+    static Future<Boolean> pingMember(JsonClient client, Address member, Duration timeout) {
+        return client.callEndpointAsync(member, PING_ENDPOINT, Empty.INSTANCE, timeout)
+                .map(true)
+                .otherwise(failure -> failure instanceof HttpStatusException);
+    }
+
     void addRoutes(JsonServer server, int memberIndex) {
+        addRoute(server, PING_ENDPOINT, _ -> Empty.INSTANCE);
+        addRoute(
+                server,
+                ForwardedCommand.ENDPOINT,
+                request -> node.get().getForwarder().forwardCommand(request));
         addRoute(server, Command.ENDPOINT, command -> node.get().submitCommand(command));
         addRoute(server, getPositionEndpoint(memberIndex), _ -> node.get().awaitDurablePosition());
         addRoute(server, getReportEndpoint(memberIndex), _ -> node.get().createReport());

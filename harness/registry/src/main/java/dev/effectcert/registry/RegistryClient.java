@@ -42,6 +42,7 @@ public final class RegistryClient implements AutoCloseable {
     /**
      * Creates a client without connecting; calls wait for members that are still starting.
      *
+     * @param members the members' addresses, in the order of their indexes
      * @param timeout the limit on one operation, retries and failover included
      */
     public RegistryClient(Vertx vertx, Credentials credentials, List<Address> members, Duration timeout) {

@@ -28,6 +28,9 @@ final class MemberMain {
     /** While this file exists beside the data directory, every request for a vote fails. */
     static final String NO_VOTES_FILE = "no-votes";
 
+    /** While a file with this prefix and the member's index exists beside the data directory, it answers no request. */
+    static final String NO_INBOUND_FILE_PREFIX = "no-inbound";
+
     static final Endpoint<Empty, MemberState> GET_STATE = new Endpoint<>("/state", Empty.class, MemberState.class);
 
     private static final long DELAY_MS = 1000;
@@ -53,6 +56,13 @@ final class MemberMain {
                 } else if (Files.exists(delayFile)) {
                     call.request().pause();
                     vertx.setTimer(DELAY_MS, _ -> call.next());
+                } else {
+                    call.next();
+                }
+            });
+            server.getRouter().route().order(-2).handler(call -> {
+                if (Files.exists(delayFile.resolveSibling(NO_INBOUND_FILE_PREFIX + memberIndex))) {
+                    call.request().pause();
                 } else {
                     call.next();
                 }

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.NoResponseException;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +70,28 @@ class RegistryFaultTest {
         int leader = cluster.awaitLeader();
         Files.createFile(cluster.getDisk(0).resolveSibling(MemberMain.DELAY_FILE));
         cluster.killMembers(leader);
+
+        assertThat(client.publishVerdict(epoch, RUN_ID, FIRST_VERDICT)).isEqualTo(FIRST_VERDICT);
+    }
+
+    @Test
+    void shouldServeClientsThatReachDifferentMembers() throws IOException {
+        cluster.awaitState(MemberState.CURRENT, 0, 1, 2);
+        int leader = cluster.awaitLeader();
+        try (ServerSocket silentSocket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+                RegistryClient first = createPartitionedClient((leader + 1) % 3, silentSocket);
+                RegistryClient second = createPartitionedClient((leader + 2) % 3, silentSocket)) {
+            assertThat(first.publishVerdict(epoch, RUN_ID, FIRST_VERDICT)).isEqualTo(FIRST_VERDICT);
+            assertThat(second.getVerdict(RUN_ID)).contains(FIRST_VERDICT);
+            assertThat(second.publishVerdict(epoch, RUN_ID, SECOND_VERDICT)).isEqualTo(FIRST_VERDICT);
+        }
+        assertFirstVerdictIsStored();
+    }
+
+    @Test
+    void shouldReplaceLeaderThatReceivesNoRequest() throws IOException {
+        cluster.awaitState(MemberState.CURRENT, 0, 1, 2);
+        Files.createFile(cluster.getDisk(0).resolveSibling(MemberMain.NO_INBOUND_FILE_PREFIX + cluster.awaitLeader()));
 
         assertThat(client.publishVerdict(epoch, RUN_ID, FIRST_VERDICT)).isEqualTo(FIRST_VERDICT);
     }
@@ -395,6 +421,13 @@ class RegistryFaultTest {
             workload.awaitProgress();
             workload.stopAndCheckHistory();
         }
+    }
+
+    private RegistryClient createPartitionedClient(int reachableIndex, ServerSocket silentSocket) {
+        List<Address> members =
+                new ArrayList<>(Collections.nCopies(3, Address.ofLoopback(silentSocket.getLocalPort())));
+        members.set(reachableIndex, cluster.members.get(reachableIndex));
+        return new RegistryClient(cluster.vertx, cluster.credentials, members, ProcessCluster.TIMEOUT);
     }
 
     private void awaitReplication(String marker) {
