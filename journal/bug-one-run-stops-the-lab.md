@@ -36,4 +36,6 @@ collects, and if over 85% is live it ends the judgment with an error. The provis
 
 A Python engine that sent 227 MiB of attempts in its cells, to a coordinator with 160 MiB, ended four processes without the check. It now ends none, and is `runner_blocked`. The test is `HeapLimitedEvidenceTest`.
 
+A local run has no second attempt, and ended with that error and no verdict. It is now `runner_blocked` at once (`CoordinatorTakeoverTest.shouldPublishRunnerBlockedIfALocalRunExceedsTheHeap`).
+
 The cost is that a judgment which needs the last 15% of the heap may be abandoned. Memory that is allocated after the reading, or by the report, is still bounded only by the counters.

@@ -1,11 +1,21 @@
-# Three kills during one run's judgment block a correct engine
+# Three kills during one run's judgment blocked a correct engine
 
 **Found by** the audit, on seed 502, with its 16 cores shared with other tests.
 
 **How it showed.** The audit killed the coordinator 1, 3 and 7 s into three judgments of one run. The run of a correct engine got `runner_blocked`, because no coordinator finished
 judging it, and its rerun passed. So one seed gave two outcomes.
 
-**Cause.** The lab gives a run up after three coordinators have ended in its judgment, so that one run cannot stop the lab. It cannot tell a kill from a crash that the evidence caused.
+**Cause.** The lab gives a run up after three coordinators have ended in its judgment, so that one run cannot stop the lab. It could not tell a kill from a crash that the evidence caused.
 
-**State.** Open, with no attempt and no test yet; the audit's check is unchanged. Counting only judgments that reach the heap limit would fix this case, but a kill by the kernel for lack of
-memory leaves no record, and would then repeat without limit. Deciding it needs a record of the judge's memory before each exit.
+**Fix.** An attempt counts as a crash only if the registry holds a reason: it threw, or `MemoryMonitor` saw half of the old generation in use, or a machine on which the heap could not double.
+Any other unfinished attempt is an interruption, and 20 of those in a row are allowed. The same holds for the report and for loading a large plan.
+
+| Not chosen | Why |
+|---|---|
+| Counting only the heap limit's error | A kill by the kernel leaves no record, and would repeat without limit |
+| A marker that the JVM writes at its exit | It stays on a machine that may not return, and misses the kernel's kill |
+| A child process for the judge | It needs a second heap, and cannot hold the plan |
+
+**Tests.** `CoordinatorTakeoverTest.shouldPassAlthoughThreeCoordinatorsAreLostWhileJudging`, `MemoryMonitorTest`, `RunWorkerTest.shouldBoundAttemptsThatEndWithoutARecord`.
+
+**Cost.** A crash that comes before its record, such as one allocation of over half of the heap, can end 20 coordinators instead of 3. Three kills of a judgment that does use half of the heap still count as crashes.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 @Tag("long")
 class CoordinatorTakeoverTest {
@@ -172,15 +173,62 @@ class CoordinatorTakeoverTest {
         }
     }
 
+    @Test
+    void shouldPassAlthoughThreeCoordinatorsAreLostWhileJudging() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration();
+            crashInStage(lab, run, output, "judging");
+            for (int attempt = 0; attempt < CrashCounter.LIMIT; attempt++) {
+                // Like a killed coordinator, a deposed one writes nothing more.
+                try (RunExecution execution =
+                        lab.takeOverRun(run, output, createJudgeListener(_ -> lab.acquireContext()))) {
+                    assertThatThrownBy(execution::executeRun).isInstanceOf(StaleEpochException.class);
+                }
+            }
+
+            Verdict verdict = lab.takeOverRun(run, output, _ -> {}).executeRun().verdict();
+
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+        }
+    }
+
+    @Test
+    void shouldPublishRunnerBlockedIfALocalRunExceedsTheHeap() throws Exception {
+        Error heapLimit = (Error) ReflectionSupport.newInstance(
+                Class.forName("dev.effectcert.coordinator.HeapLimitedEvidence$HeapLimitError"));
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration();
+            RunExecution cancelled = lab.takeOverRun(run, output, createCrashingListener("judging"));
+            cancelled.cancelRun();
+            assertThatThrownBy(cancelled::executeRun).hasMessage("crash in judging");
+
+            RunResult result = lab.takeOverRun(run, output, createJudgeListener(_ -> {
+                        throw heapLimit;
+                    }))
+                    .executeRun();
+
+            assertThat(result.isPublished()).isTrue();
+            assertThat(result.verdict().requirements()).isNotEmpty().allMatch(row -> row.reason() == Reason.NOT_JUDGED);
+        }
+        CommandProcess.runCommand(directory, "verify out", 0);
+    }
+
     /** A successor reports its progress before the export, and again when its judge starts. */
+    private static Consumer<RunProgress> createJudgeListener(Consumer<RunProgress> listener) {
+        AtomicInteger reportCount = new AtomicInteger();
+        return progress -> {
+            if (reportCount.incrementAndGet() == 2) {
+                listener.accept(progress);
+            }
+        };
+    }
+
     private static void crashInJudge(DaemonLab lab, RunRegistration run, Path output, int successorCount) {
         for (int successor = 0; successor < successorCount; successor++) {
-            AtomicInteger reportCount = new AtomicInteger();
-            try (RunExecution execution = lab.takeOverRun(run, output, progress -> {
-                if (reportCount.incrementAndGet() == 2) {
-                    createCrashingListener("judging").accept(progress);
-                }
-            })) {
+            try (RunExecution execution =
+                    lab.takeOverRun(run, output, createJudgeListener(createCrashingListener("judging")))) {
                 assertThatThrownBy(execution::executeRun).hasMessage("crash in judging");
             }
         }

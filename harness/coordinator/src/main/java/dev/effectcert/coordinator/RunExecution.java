@@ -203,6 +203,13 @@ public final class RunExecution implements AutoCloseable {
         } catch (TimeoutException _) {
             LOG.warn("Task {} of run {} did not end within {}", task, run.runId(), JUDGMENT_TIMEOUT);
             return Optional.empty();
+        } catch (IllegalStateException e) {
+            // A lab tries again, since other runs may have filled the heap.
+            if (files.isResumable() || !(e.getCause() instanceof HeapLimitedEvidence.HeapLimitError cause)) {
+                throw e;
+            }
+            LOG.warn("Run {} is not judged: {}", run.runId(), cause.getMessage());
+            return Optional.empty();
         }
     }
 

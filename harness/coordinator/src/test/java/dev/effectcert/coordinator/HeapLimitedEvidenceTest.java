@@ -18,15 +18,7 @@ import org.junit.jupiter.api.Test;
 class HeapLimitedEvidenceTest {
     @Test
     void shouldEndOnlyTheReaderThatRetainsMoreThanTheHeap() throws Exception {
-        Process process = new ProcessBuilder(
-                        ProcessHandle.current().info().command().orElseThrow(),
-                        "-Xmx128m",
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        LargeEvidence.class.getName())
-                .redirectErrorStream(true)
-                .start();
+        Process process = TestProcesses.startJvm(LargeEvidence.class);
 
         assertThat(process.inputReader().lines()).endsWith("read", "refused", "read");
         assertThat(process.waitFor()).isZero();

@@ -1,6 +1,7 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.CrashCounter;
+import dev.effectcert.coordinator.MemoryMonitor;
 import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunProgress;
@@ -154,8 +155,8 @@ final class RunWorker {
         CrashCounter counter = new CrashCounter(lab.coordinator(), CrashCounter.Task.PLANNING, spec.runId());
         boolean hasCrashed = counter.hasUnfinishedAttempt();
         if (counter.isAtLimit()) {
-            String cause = CrashCounter.LIMIT
-                    + " coordinators in a row ended while loading the plan of this run; their heap may be too small";
+            String cause =
+                    "several coordinators in a row ended while loading the plan of this run; their heap may be too small";
             if (lab.coordinator().registry().getRun(spec.runId()).isEmpty()) {
                 throw new RunPlans.RejectedRunException(cause);
             }
@@ -166,8 +167,7 @@ final class RunWorker {
         }
         // After one crash the plan is loaded alone, so that no other run's crashes count against this one.
         CompletableFuture<Void> release = hasCrashed ? SharedJudge.INSTANCE.acquirePermit() : new CompletableFuture<>();
-        try {
-            var _ = counter.beginAttempt();
+        try (MemoryMonitor _ = counter.beginMonitoredAttempt()) {
             return prepareRun(scratch);
         } finally {
             release.complete(null);

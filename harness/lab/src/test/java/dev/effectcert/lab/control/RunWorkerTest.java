@@ -102,6 +102,19 @@ class RunWorkerTest extends RegistryFixture {
     }
 
     @Test
+    void shouldBoundAttemptsThatEndWithoutARecord() throws Exception {
+        admitRun("{extends: quick}");
+        CrashCounter counter = new CrashCounter(context, CrashCounter.Task.PLANNING, "run");
+
+        for (int attempt = 0; attempt < CrashCounter.INTERRUPTION_LIMIT; attempt++) {
+            assertThat(counter.isAtLimit()).isFalse();
+            counter.beginMonitoredAttempt().close();
+        }
+
+        assertThat(counter.isAtLimit()).isTrue();
+    }
+
+    @Test
     void shouldCancelRunWhoseEveryAttemptThrows() throws Exception {
         admitRun("{extends: certification}");
         // A plan of this size ended no coordinator, so the attempts still take place.

@@ -1,0 +1,55 @@
+package dev.effectcert.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.supervisor.Machine;
+import java.lang.ref.Reference;
+import java.util.Arrays;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MemoryMonitorTest {
+    @Test
+    void shouldReportRetainedMemoryButNotGarbage() throws Exception {
+        Process process = TestProcesses.startJvm(GrowingHeap.class);
+
+        assertThat(process.inputReader().lines()).endsWith("garbage false", "retained true");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1024, true", "1099511627776, false"})
+    void shouldReportAMachineThatCannotHoldTheGrowthOfTheHeap(long availableBytes, boolean expected) {
+        Machine machine = new Machine() {
+            @Override
+            public long measureAvailableBytes() {
+                return availableBytes;
+            }
+        };
+
+        assertThat(MemoryMonitor.isMachineMemoryLow(machine)).isEqualTo(expected);
+    }
+
+    static final class GrowingHeap {
+        private GrowingHeap() {}
+
+        static void main() throws InterruptedException {
+            byte[][] blocks = new byte[5000][];
+            CountDownLatch reported = new CountDownLatch(1);
+            try (MemoryMonitor _ = new MemoryMonitor(reported::countDown)) {
+
+                for (int index = 0; index < 10 * blocks.length; index++) {
+                    blocks[0] = new byte[16 << 10];
+                }
+                System.out.println("garbage " + reported.await(200, TimeUnit.MILLISECONDS));
+                Arrays.setAll(blocks, _ -> new byte[16 << 10]);
+                System.gc();
+                System.out.println("retained " + reported.await(1, TimeUnit.MINUTES));
+            } finally {
+                Reference.reachabilityFence(blocks);
+            }
+        }
+    }
+}
