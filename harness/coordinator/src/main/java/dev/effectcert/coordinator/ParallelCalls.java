@@ -3,7 +3,6 @@ package dev.effectcert.coordinator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -11,6 +10,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs blocking calls concurrently. */
 final class ParallelCalls {
+    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    // A wait of POLL_INTERVAL_NS that takes longer than this shows that the process did not run.
+    private static final long MAX_COUNTED_WAIT_NS = 3 * POLL_INTERVAL_NS;
+
     @FunctionalInterface
     interface Call<T, R> {
         R callTarget(T target) throws IOException, InterruptedException;
@@ -18,14 +21,28 @@ final class ParallelCalls {
 
     private ParallelCalls() {}
 
-    /** Returns one finished future for each target. A call that exceeds {@code timeout} is interrupted and cancelled. */
+    /**
+     * Returns one finished future for each target. A call that exceeds {@code timeout} is interrupted and cancelled. A pause of
+     * this process does not count, since no target can be heard during it.
+     */
     static <T, R> List<Future<R>> callTargets(List<T> targets, Duration timeout, Call<T, R> call)
             throws InterruptedException {
-        List<Callable<R>> tasks = targets.stream()
-                .<Callable<R>>map(target -> () -> call.callTarget(target))
-                .toList();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            return executor.invokeAll(tasks, timeout.toNanos(), TimeUnit.NANOSECONDS);
+            List<Future<R>> futures = targets.stream()
+                    .map(target -> executor.submit(() -> call.callTarget(target)))
+                    .toList();
+            executor.shutdown();
+            try {
+                long remainingNs = timeout.toNanos();
+                while (remainingNs > 0 && !executor.isTerminated()) {
+                    long startNs = System.nanoTime();
+                    var _ = executor.awaitTermination(Math.min(remainingNs, POLL_INTERVAL_NS), TimeUnit.NANOSECONDS);
+                    remainingNs -= Math.min(System.nanoTime() - startNs, MAX_COUNTED_WAIT_NS);
+                }
+            } finally {
+                futures.forEach(future -> future.cancel(true));
+            }
+            return futures;
         }
     }
 }

@@ -188,8 +188,9 @@ final class PhaseDriver {
         List<Progress> progress =
                 new ArrayList<>(agents.selectRange(0, hostAgentCount).callAll(AgentHandle::pollProgress));
         Duration cellTimeout = computeCellAgentTimeout(progress.getFirst());
-        progress.addAll(pollCellAgents(
-                agents.agents().subList(hostAgentCount, agents.agents().size()), cellTimeout));
+        progress.addAll(new AgentGroup(
+                        agents.agents().subList(hostAgentCount, agents.agents().size()), cellTimeout)
+                .callAll(AgentHandle::pollProgress));
         // A canary comes every so often, so a delay of less than canaryLapse can already make it lapse.
         Duration harmlessDelay = plan.getProfile().windows().canaryLapse().dividedBy(2);
         isQuietDisturbed |= measureSince(lastPollNs).compareTo(harmlessDelay) > 0
@@ -232,19 +233,6 @@ final class PhaseDriver {
             commonOutageEndNs = System.nanoTime() + timeout.toNanos();
         }
         return isPastDrainDeadline || System.nanoTime() - commonOutageEndNs < 0 ? agents.timeout() : timeout;
-    }
-
-    private static List<Progress> pollCellAgents(List<AgentHandle> handles, Duration timeout)
-            throws InterruptedException {
-        try {
-            return new AgentGroup(handles, timeout).callAll(AgentHandle::pollProgress);
-        } catch (RunAbortedException e) {
-            // A pause of this process expires the timeout too.
-            if (new AgentGroup(handles, timeout).excludeSilent().agents().size() < handles.size()) {
-                throw e;
-            }
-            return new AgentGroup(handles, timeout).callAll(AgentHandle::pollProgress);
-        }
     }
 
     private Duration computeStallTimeout() {
