@@ -31,7 +31,9 @@ It is now dropped after `barrierTimeout`, the length from which the judge blames
 Discarding those findings in the judge was rejected: it would need a rule for each checker, and could hide an engine's own. The test is `PhaseDriverTest.shouldDropCellAgentBeforeOutageTimeoutOnlyIfTheOutageIsItsOwn`.
 The cost is that a silence of 5 to 10 s repeats all of that agent's experiments.
 
-## Still open
+## After the drain deadline
 
-No agent is dropped after the drain deadline, because the hosts that would repeat its experiments are stopped. Such a run cannot pass, but the failure turns its `blocked`, or a `fail` that needs complete evidence,
-into `runner_blocked` and a rerun (`PhaseDriverTest.knownIssueCellAgentLostAfterTheDrainDeadlineAbortsTheRun`).
+No agent was dropped then, because the hosts that would repeat its experiments are stopped. Its failure aborted the run, which turned a `fail` that needs complete evidence into `runner_blocked`.
+
+It is now dropped without a repetition, and the others seal. Their failures stand (`CellAgentFaultTest.shouldFailEndlessRedeliveryAlthoughTheAgentIsLostAtTheDrainDeadline`).
+A run that would be `blocked` is still `runner_blocked` and rerun, rightly: the lost records may have held a failure.

@@ -4,6 +4,7 @@ import static dev.effectcert.system.CoordinatorTakeoverTest.EXPERIMENT_PROFILE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.coordinator.RunExecution;
+import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
@@ -48,6 +49,27 @@ class CellAgentFaultTest {
 
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
             assertThat(verdict.counts().experiments()).isGreaterThan(5);
+        }
+    }
+
+    @Test
+    void shouldFailEndlessRedeliveryAlthoughTheAgentIsLostAtTheDrainDeadline() throws Exception {
+        Path manifest = CommandProcess.LAUNCHER.resolveSibling("engines/variants/endless-redelivery.yaml");
+        try (DaemonLab lab = new DaemonLab(directory);
+                RunExecution execution = lab.createExecution(
+                        lab.acquireContext(),
+                        lab.killSecondAgentAt(
+                                lab.createRegistration("run-1", manifest, EXPERIMENT_PROFILE), "drain-deadline"),
+                        manifest)) {
+            RunResult result = execution.executeRun();
+
+            assertThat(result.abortCause()).isNull();
+            assertThat(result.verdict().outcome())
+                    .as(result.verdict().summary())
+                    .isEqualTo(Outcome.FAIL);
+            assertThat(Bundle.open(directory.resolve("out-run-1/evidence")).listCompleteSeals())
+                    .extracting(seal -> seal.stream().agent())
+                    .containsExactly(0);
         }
     }
 }

@@ -83,7 +83,7 @@ final class DaemonLab implements AutoCloseable {
         return createRegistration("run-1", ENGINE_DIRECTORY.resolve("engine.yaml"), profileYaml);
     }
 
-    private RunRegistration createRegistration(String runId, Path manifestFile, String profileYaml) throws IOException {
+    RunRegistration createRegistration(String runId, Path manifestFile, String profileYaml) throws IOException {
         Path profile = Files.writeString(directory.resolve("profile.yaml"), profileYaml);
         Manifest manifest = Manifests.load(manifestFile);
         RunDescription run =
@@ -167,11 +167,17 @@ final class DaemonLab implements AutoCloseable {
 
     /** The execution writes its results to the directory {@code out-RUN_ID}. */
     RunExecution createExecution(CoordinatorContext context, String runId, Path manifestFile) throws IOException {
+        return createExecution(context, createRegistration(runId, manifestFile, PROFILE), manifestFile);
+    }
+
+    RunExecution createExecution(CoordinatorContext context, RunRegistration registration, Path manifestFile)
+            throws IOException {
         RunFiles files = new RunFiles.Local(
                 manifestFile.toString(),
                 manifestFile.getParent(),
-                Files.createDirectory(directory.resolve("out-" + runId)));
-        return new RunExecution(context, createRegistration(runId, manifestFile, PROFILE), files, _ -> {});
+                Files.createDirectory(
+                        directory.resolve("out-" + registration.description().runId())));
+        return new RunExecution(context, registration, files, _ -> {});
     }
 
     /** Lists the daemons and their descendants. */

@@ -58,12 +58,13 @@ final class PhaseQueue {
                     422,
                     "only an agent that holds no host of the main deployment can be dropped, but agents is " + agents);
         }
-        if (!experiments.listDroppedAgents().containsAll(agents) && !drainDeadlinePassed) {
+        if (!experiments.listDroppedAgents().containsAll(agents)) {
             // An abort leaves only a committed seal prepared.
             gateway.abortSeal();
             if (!gateway.isSealPrepared()) {
                 agents.forEach(experiments::dropAgent);
-                if (phase == Phase.HEALING || phase == Phase.QUIET) {
+                // After the drain deadline no host is left to repeat an experiment, and the run cannot pass.
+                if (!drainDeadlinePassed && (phase == Phase.HEALING || phase == Phase.QUIET)) {
                     queuePhase(Phase.HEALING);
                 }
             }

@@ -92,7 +92,7 @@ class FakeAgent implements AgentClient {
 
     @Override
     public List<Integer> dropAgents(List<Integer> agents) {
-        if (!isSealed && !isDrainDeadlinePassed && droppedAgents.addAll(agents) && enteredPhases.remove(Phase.QUIET)) {
+        if (!isSealed && droppedAgents.addAll(agents) && !isDrainDeadlinePassed && enteredPhases.remove(Phase.QUIET)) {
             pollsInPhase = 0;
         }
         return List.copyOf(droppedAgents);

@@ -1,7 +1,6 @@
 package dev.effectcert.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.agent.api.Progress;
@@ -349,14 +348,19 @@ class PhaseDriverTest {
     }
 
     @Test
-    void knownIssueCellAgentLostAfterTheDrainDeadlineAbortsTheRun() {
+    void shouldSealWithoutCellAgentThatIsLostAfterTheDrainDeadline() throws Exception {
         isSecondCellAgent = true;
-        first.isDrainDeadlinePassed = true;
-        second.failure = new Progress.Failure(Progress.Failure.Kind.HARNESS, "the disk is full");
+        first.isQuiet = false;
+        second = new FakeAgent(1) {
+            @Override
+            public void passDrainDeadline() {
+                failure = new Progress.Failure(Progress.Failure.Kind.HARNESS, "the disk is full");
+            }
+        };
 
-        assertThatThrownBy(() -> assertThatCode(createDriver()::driveToSeal).doesNotThrowAnyException())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContainingAll("RunAbortedException", "the disk is full");
+        assertThat(createDriver().driveToSeal()).containsExactly(first.getSeal());
+        assertThat(first.isDrainDeadlinePassed).isTrue();
+        assertThat(fencedAgents).containsExactly(1);
     }
 
     private CellAgents createAgents(Duration timeout) {

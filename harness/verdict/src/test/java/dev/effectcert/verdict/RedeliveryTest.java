@@ -250,6 +250,19 @@ class RedeliveryTest {
     }
 
     @Test
+    void shouldBlameTheEngineOnlyForSilenceBeforeItsHostsAreStopped() {
+        long deadlineMs = QUIET_MS + 15_100;
+        Supplier<StepScript> stopped = () -> scriptCompletedStep().addEvent(deadlineMs, new DrainDeadlinePassed());
+
+        stopped.get()
+                .addEvent(deadlineMs + 5900, new HostStalled(B, 6_000_000_000L))
+                .assertReasons(BOUNDED_REDELIVERY, QUIET_NOT_OBSERVED);
+        stopped.get()
+                .addEvent(deadlineMs + 100, new HostStalled(B, 6_000_000_000L))
+                .assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
+    }
+
+    @Test
     void shouldAllowAnAttemptEarlyInTheDrainPeriod() {
         History.create()
                 .scriptLoadStep()

@@ -29,7 +29,7 @@ public interface AgentClient {
 
     /**
      * Records that {@code agents}, which hold only cells, have left the run, and takes over a part of their experiments. That
-     * returns this agent from the quiet phase to the healing phase. It has no effect after the drain deadline or the seal.
+     * returns this agent from the quiet phase to the healing phase, unless the drain deadline has passed. It has no effect after the seal.
      *
      * @return every agent that has been dropped
      */

@@ -78,7 +78,7 @@ record QuietWindow(RunHistory history) {
                         new TimeRange(
                                 deadline.timeNs()
                                         - history.plan().getQuietWindow().toNanos(),
-                                TimeRange.INFINITY_NS))
+                                deadline.timeNs()))
                 && history.disturbances()
                         .streamServiceOutages()
                         .noneMatch(outage ->
