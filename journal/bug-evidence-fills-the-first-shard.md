@@ -10,4 +10,11 @@
 
 **Test.** `FileDiskTest`.
 
-**Cost.** One `statvfs` for each write. The aborted run still waits for space for its archives.
+**Cost.** One `statvfs` for each write.
+
+## The verdict of such a run
+
+It waited for 256 MiB of free space, and could itself be purged only afterwards. Results may now use all but 24 MiB (`ArchiveStoreTest.shouldAcceptAResultInTheSpaceThatEvidenceLeaves`).
+
+An aborted run's archive includes its streams, since a second export might differ. If that exceeds 40 MiB after compression, the verdict still waits for space (`ArchiveStoreTest.knownIssue*`).
+Publishing without the archive, or deleting the streams first, would risk a verdict whose evidence is on one coordinator's disk alone.

@@ -14,3 +14,15 @@
 **Test.** `LabRollbackTest.shouldReportTheEvidenceThatARestoreOfTheSecondShardLoses`.
 
 **Cost.** With several shards, one registry write a run, and three small calls for each stored stream in each pass. A run of 0.3.0 or earlier has no sizes, so only its missing streams are found. `lab recover` has the new kind `evidence`.
+
+## A restore during a run
+
+**Found by** an independent test of the lab under faults. A run passed, and its evidence could never be downloaded. The coordinator had prefetched the range that the shard then lost, and left the complete stream out of the archive.
+
+It now asks the shard for each complete stream, and archives one that the shard does not confirm. The verdict stands, since it was judged on complete, verified evidence. Exporting again would have discarded the only copy of acknowledged effects.
+The test is `BundleStoreTest.shouldArchiveACompleteStreamThatTheShardLostAfterTheExport`, and the cost is one call for each stream before the publication.
+
+## A fetch after an accepted loss
+
+An independent test of the operator's tools found that `fetch` then delivered nothing. It now writes the reports and logs before it reports the loss (`LabRollbackTest`).
+Without an earlier copy, `lab purge` cannot verify one, so only the API's `DELETE` frees that run's storage.

@@ -8,14 +8,20 @@ import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.verdict.Outcome;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Order(2)
 @Tag("long")
@@ -45,6 +51,44 @@ class LabCoordinatorFaultTest {
             Path verdictFile = lab.fetchVerifiedResults(runId).resolve("verdict.json");
             failOver(lab, lab.client.getLab().coordinator(), signal);
             assertThat(lab.fetchVerifiedResults(runId).resolve("verdict.json")).hasSameBinaryContentAs(verdictFile);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"agent-0", "witness-[45]"})
+    void shouldHandTheLeaseOnlyToAStandbyThatReachesMoreNodes(String namePattern) throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "", Duration.ofSeconds(10))) {
+            lab.addSecondShard();
+            Map<Boolean, List<String>> namesByMatch = Stream.of(
+                            LabFixture.WITNESSES, LabFixture.SECOND_SHARD, List.of(LabFixture.AGENT))
+                    .flatMap(List::stream)
+                    .collect(Collectors.partitioningBy(name -> name.matches(namePattern)));
+            for (String name : namesByMatch.get(false)) {
+                lab.startNode(name);
+            }
+            // The first coordinator has wrong addresses for the matching nodes.
+            Files.writeString(
+                    directory.resolve("partitioned.yaml"),
+                    Files.readString(directory.resolve("lab.yaml"))
+                            .replaceAll("(" + namePattern + ", address: \"127.0.0).1", "$1.2"));
+            lab.startNode("coordinator-0", List.of("sh", "-c", "exec \"$0\" $1 $2 $3 $4 partitioned.yaml"));
+            String runId = lab.submitVariant("unmodified");
+            lab.startNode("coordinator-1");
+            LabFixture.waitUntil(
+                    "a healthy standby",
+                    () -> lab.client.getLab().nodes().stream()
+                            .anyMatch(node -> node.healthy() && node.name().equals("coordinator-1")));
+            Thread.sleep(Duration.ofSeconds(3));
+            assertThat(lab.getNode("coordinator-0").readStderr())
+                    .as("while the agent is down")
+                    .doesNotContain("reaches more nodes");
+
+            for (String name : namesByMatch.get(true)) {
+                lab.startNode(name);
+            }
+
+            assertThat(lab.awaitStage(runId, "services")).isEqualTo("coordinator-1");
+            assertThat(lab.getNode("coordinator-0").readStderr()).contains("reaches more nodes");
         }
     }
 

@@ -197,7 +197,73 @@ class LabRollbackTest {
             assertThat(lab.client.getRun(runId).completion().warnings().getFirst())
                     .contains("witness shard");
             assertThatThrownBy(() -> lab.fetchVerifiedResults(runId)).hasMessageContaining("was lost");
+            CommandProcess.runCommand(
+                    directory, "fetch " + runId + " --output partial --lab credentials/clients/red.yaml", 64);
+            assertThat(directory.resolve("partial/certificate.json")).exists();
         }
+    }
+
+    @Test
+    void shouldStoreReceiptsBeforeAcknowledgingAndRepeatALostPurge() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            lab.startNodes();
+            String runId = lab.submitVariant("unmodified");
+            assertReceiptExists(runId + ".queued");
+            lab.awaitStage(runId, "controls");
+            lab.client.cancelRun(runId);
+            assertReceiptExists(runId + ".cancelled");
+            lab.awaitRun(runId);
+            Path output = lab.fetchVerifiedResults(runId);
+            assertThat(output.resolve("logs")).isNotEmptyDirectory();
+            awaitReplication(lab);
+            backUpShard(lab);
+            CommandProcess.runCommand(directory, "lab purge " + output + " --lab credentials/clients/admin.yaml", 0);
+
+            restoreShard(lab);
+            lab.startNode("coordinator-0");
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml --accept-loss", 0);
+
+            Path purged = Files.createDirectory(directory.resolve("purged"));
+            lab.client.fetchResults(lab.client.getRun(runId), purged);
+            assertThat(purged.resolve("verdict.json")).hasSameBinaryContentAs(output.resolve("verdict.json"));
+            assertThat(purged.resolve("logs")).doesNotExist();
+        }
+    }
+
+    @Test
+    void shouldReportTheEvidenceOfAShardThatIsRemovedFromTheConfig() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            String oneShardConfig = Files.readString(directory.resolve("lab.yaml"));
+            lab.addSecondShard();
+            lab.startNodes();
+            for (String witness : LabFixture.SECOND_SHARD) {
+                lab.startNode(witness);
+            }
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "races");
+            lab.client.cancelRun(runId);
+            lab.awaitRun(runId);
+            awaitReplication(lab);
+
+            LabFixture.COORDINATORS.forEach(lab::killNode);
+            Files.writeString(directory.resolve("lab.yaml"), oneShardConfig);
+            lab.startNode("coordinator-0");
+
+            assertThat(CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 1)
+                            .readStdout())
+                    .containsPattern(runId + " +red +evidence");
+            LabFixture.waitUntil(
+                    "the alert",
+                    () -> lab.requestInternal("coordinator-0", "/metrics")
+                            .contains("effectcert_archives_under_replicated 1.0"));
+            assertThatThrownBy(() -> lab.fetchVerifiedResults(runId)).hasMessageContaining("has only 1");
+        }
+    }
+
+    private void assertReceiptExists(String name) {
+        assertThat(LabFixture.COORDINATORS)
+                .as("holders of " + name)
+                .anyMatch(node -> Files.exists(directory.resolve(node, "receipts", name)));
     }
 
     private static void awaitRefusedPublication(LabFixture lab, String runId) throws Exception {

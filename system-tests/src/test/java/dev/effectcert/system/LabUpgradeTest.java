@@ -93,6 +93,9 @@ class LabUpgradeTest {
     @Test
     void shouldFinishPublishedRunWithItsLogsAndRerunItIfTheRulesChangeItsOutcome() throws Exception {
         Path lab = extractFixture("0.2.0");
+        // The interrupted run is then in its last attempt.
+        Path configFile = lab.resolve("lab.yaml");
+        Files.writeString(configFile, Files.readString(configFile).replace("reruns: 1", "reruns: 0"));
 
         try (CommandProcess _ = CommandProcess.startCommand(directory, "lab up --directory lab");
                 LabClient client = new LabClient(

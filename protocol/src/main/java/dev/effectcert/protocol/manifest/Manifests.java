@@ -65,7 +65,12 @@ public final class Manifests {
                     Map.of("takeoverTimeout", manifest.timings().ackTimeout().toString()));
             manifest = YamlFiles.bindTree(file.toString(), tree, Manifest.class);
         }
-        new ManifestValidator(file.toString(), manifest).validateManifest();
+        validateManifest(file.toString(), manifest);
         return manifest;
+    }
+
+    /** Throws {@link InvalidInputException} unless this version accepts {@code manifest}, which an earlier one may have stored. */
+    public static void validateManifest(String fileName, Manifest manifest) {
+        new ManifestValidator(fileName, manifest).validateManifest();
     }
 }

@@ -18,6 +18,7 @@ import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.UploadPolicy;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -144,10 +145,19 @@ public final class LabClient implements AutoCloseable {
         try (ScratchDirectory scratch =
                 new ScratchDirectory(Files.createDirectories(directory.resolve(DOWNLOAD_DIRECTORY)))) {
             List<Path> entries = new ArrayList<>();
+            HttpStatusException evidenceLoss = null;
             for (String name :
                     run.evidencePurged() ? List.of(REPORTS_ARCHIVE) : List.of(REPORTS_ARCHIVE, "evidence.zip")) {
                 Path extracted = scratch.resolve(name + ".extracted");
-                downloadArchive(run.runId(), name, scratch.resolve(name));
+                try {
+                    downloadArchive(run.runId(), name, scratch.resolve(name));
+                } catch (HttpStatusException e) {
+                    if (e.getStatus() != 410 || name.equals(REPORTS_ARCHIVE)) {
+                        throw e;
+                    }
+                    evidenceLoss = e;
+                    break;
+                }
                 ArchiveExtractor.extractStoredArchive(scratch.resolve(name), extracted);
                 Files.delete(scratch.resolve(name));
                 try (Stream<Path> files = Files.list(extracted)) {
@@ -156,6 +166,9 @@ public final class LabClient implements AutoCloseable {
             }
             for (Path entry : entries) {
                 Files.move(entry, directory.resolve(entry.getFileName()));
+            }
+            if (evidenceLoss != null) {
+                throw new HttpStatusException(410, evidenceLoss.getMessage() + "; the other files are in " + directory);
             }
         }
     }

@@ -4,6 +4,7 @@ import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.lab.api.LabStatus;
 import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.api.RunState;
+import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabLimits;
 import dev.effectcert.lab.node.PeriodicTask;
@@ -21,10 +22,12 @@ import dev.effectcert.verdict.Verdict;
 import dev.effectcert.witness.WitnessClient;
 import java.time.Duration;
 import java.util.List;
+import org.apache.commons.io.function.Uncheck;
 
 /** Everything that a coordinator does while it holds one epoch. Thread-safe. */
 public final class ActiveLab implements AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration RECEIPT_CHECK_INTERVAL = Duration.ofSeconds(2);
     private static final Duration EVIDENCE_CHECK_INTERVAL = Duration.ofSeconds(30);
 
     private final String coordinatorName;
@@ -35,6 +38,7 @@ public final class ActiveLab implements AutoCloseable {
     private final RunScheduler scheduler;
     private final ArchiveMaintenance archives;
     private final EvidenceMonitor evidence;
+    private final PartitionDetector partitions;
     private final List<PeriodicTask> maintenanceTasks;
 
     ActiveLab(CoordinatorSetup setup, long epoch) {
@@ -78,7 +82,13 @@ public final class ActiveLab implements AutoCloseable {
         archives = new ArchiveMaintenance(
                 store, builds, setup.archives(), limits.buildRetention(), setup.scratchDirectory());
         evidence = new EvidenceMonitor(session, setup.registry(), store, witness);
+        partitions = new PartitionDetector(
+                setup.config(), coordinatorName, lab.nodes(), new JsonClient(setup.vertx(), setup.credentials()));
         maintenanceTasks = List.of(
+                new PeriodicTask(
+                        "receipt-check",
+                        RECEIPT_CHECK_INTERVAL,
+                        () -> lab.rollbacks().checkEarlierRuns(lab.nodes()::mayRespond, lab.createQuorum())),
                 new PeriodicTask("evidence-check", EVIDENCE_CHECK_INTERVAL, this::checkEvidence),
                 new PeriodicTask("archive-maintenance", MAINTENANCE_INTERVAL, this::maintainArchives),
                 new PeriodicTask("cache-eviction", MAINTENANCE_INTERVAL, results::evictArchives));
@@ -109,9 +119,15 @@ public final class ActiveLab implements AutoCloseable {
 
     /** Accepts and returns what {@link #listLostWrites} lists. */
     public List<LostWrite> acceptLostWrites() {
-        List<LostWrite> lostWrites = lab.rollbacks().acceptRollback();
+        List<LostWrite> lostWrites = lab.rollbacks().acceptRollback(results::repeatPurge);
         checkEvidence();
         return lostWrites.isEmpty() ? evidence.acceptLosses() : lostWrites;
+    }
+
+    /** Returns {@code status} once nodes outside the registry hold the receipts of its run. */
+    public RunStatus acknowledgeChange(RunStatus status) {
+        Uncheck.run(() -> lab.awaitReceipts(status.runId()));
+        return status;
     }
 
     public TeamRuns getRuns(String team) {
@@ -145,9 +161,11 @@ public final class ActiveLab implements AutoCloseable {
     }
 
     boolean hasHealthyStandby() {
-        return lab.config().coordinators().stream()
-                .anyMatch(node -> !node.name().equals(coordinatorName)
-                        && lab.nodes().getHealth(node).healthy());
+        return lab.nodes().listHealthyStandbys(coordinatorName).findAny().isPresent();
+    }
+
+    boolean isPartitioned() {
+        return partitions.isPartitioned();
     }
 
     public int countRuns(RunState state) {
@@ -159,6 +177,7 @@ public final class ActiveLab implements AutoCloseable {
         lab.session().closeSession();
         scheduler.close();
         maintenanceTasks.forEach(PeriodicTask::close);
+        partitions.close();
         lab.nodes().close();
         lab.rollbacks().close();
     }

@@ -12,12 +12,12 @@ import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
-import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.lab.queue.StreamSizes;
-import dev.effectcert.lab.receipt.ReceiptQuorum;
+import dev.effectcert.lab.store.ArchiveKind;
+import dev.effectcert.lab.store.BundleStore;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.transport.Address;
@@ -93,12 +93,12 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
 
     @Override
     public void recordStart() throws IOException {
-        lab.rollbacks().recordStart(spec.runId(), this::mayRespond, createQuorum());
+        lab.rollbacks().recordStart(spec.runId(), this::mayRespond, lab.createQuorum());
     }
 
     @Override
     public boolean hasStarted() throws IOException {
-        return lab.rollbacks().hasStarted(spec.runId(), this::mayRespond, createQuorum());
+        return lab.rollbacks().hasStarted(spec.runId(), this::mayRespond, lab.createQuorum());
     }
 
     @Override
@@ -109,10 +109,10 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
             throw new IOException("the registry has lost the verdict of run " + spec.runId());
         }
         confirmReceipts();
-        String digest = lab.bundles().storeBundle(evidence, outputDirectory);
-        StreamSizes.storeSizes(lab.session(), evidence);
+        BundleStore.StoredBundle stored = lab.bundles().storeBundle(evidence, outputDirectory);
+        StreamSizes.storeSizes(lab.session(), evidence, stored.witnessSeals());
         long byteCount = PathUtils.sizeOfDirectory(evidenceDirectory);
-        lab.store().updateRun(spec.runId(), run -> run.withEvidence(new Archive(digest, byteCount)));
+        lab.store().updateRun(spec.runId(), run -> run.withEvidence(new Archive(stored.archiveDigest(), byteCount)));
     }
 
     @Override
@@ -145,6 +145,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         Verdict verdict = result.verdict();
         Optional<String> upgradeWarning = OutdatedVerdicts.findWarning(verdict, currentVerdict, lab.harnessVersion());
         boolean needsRerun = upgradeWarning.isPresent()
+                || OutdatedVerdicts.isAbortedByUpgrade(verdict, lab.harnessVersion())
                 || (verdict.outcome() == Outcome.RUNNER_BLOCKED
                         && spec.attempt() <= lab.config().limits().reruns());
         // The rerun is queued first, because no successor resumes a finished run.
@@ -170,17 +171,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     private void confirmReceipts() throws IOException {
-        createQuorum().checkNodes(lab.rollbacks().confirmRun(spec.runId(), this::mayRespond), spec.queuedAt());
-    }
-
-    private ReceiptQuorum createQuorum() {
-        return new ReceiptQuorum(
-                lab.config().listReceiptHolders(),
-                LabConfig.listAddresses(lab.config().coordinators()),
-                () -> lab.rollbacks()
-                        .listStartTimes(lab.config().listRegistryMembers().stream()
-                                .filter(this::mayRespond)
-                                .toList()));
+        lab.rollbacks().confirmQuorum(spec.runId(), this::mayRespond, lab.createQuorum());
     }
 
     /** A node that is down must not delay every run, but the run's own agents may have returned since their last poll. */
@@ -193,6 +184,6 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     private String storeReports() throws IOException, InterruptedException {
         Path archive = scratch.resolve("reports.zip");
         ZipWriter.writeDirectory(outputDirectory, file -> !file.startsWith(evidenceDirectory), archive);
-        return lab.archives().storeFile(archive);
+        return lab.archives().storeFile(archive, ArchiveKind.RESULT);
     }
 }

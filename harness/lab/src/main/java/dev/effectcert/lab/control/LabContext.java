@@ -7,6 +7,7 @@ import dev.effectcert.lab.queue.BuildStore;
 import dev.effectcert.lab.queue.RegistrySession;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StorageQuota;
+import dev.effectcert.lab.receipt.ReceiptQuorum;
 import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.lab.store.BundleStore;
@@ -33,5 +34,19 @@ record LabContext(
         Path scratchDirectory) {
     ScratchDirectory createScratch() throws IOException {
         return ScratchDirectory.createIn(scratchDirectory);
+    }
+
+    ReceiptQuorum createQuorum() {
+        return new ReceiptQuorum(
+                config.listReceiptHolders(),
+                LabConfig.listAddresses(config.coordinators()),
+                () -> rollbacks.listStartTimes(config.listRegistryMembers().stream()
+                        .filter(nodes::mayRespond)
+                        .toList()));
+    }
+
+    /** Precedes the acknowledgement of a change to a run, so that a restore cannot undo the change unnoticed. */
+    void awaitReceipts(String runId) throws IOException {
+        rollbacks.awaitReceipts(runId, nodes::mayRespond, createQuorum());
     }
 }

@@ -33,6 +33,9 @@ public final class LeaderElection {
     private volatile String holder = "";
     private volatile long lastContactNs;
 
+    /** After a partition, each other coordinator gets an epoch first. This is the last of the epochs that they may take over. */
+    private long lastYieldedEpoch = -1;
+
     public LeaderElection(CoordinatorSetup setup, DiskMonitor disk) {
         this.setup = setup;
         this.disk = disk;
@@ -86,7 +89,7 @@ public final class LeaderElection {
     }
 
     private boolean canAcquire(CoordinatorLease lease, int unchangedCount) {
-        return disk.isHealthy()
+        return (disk.isHealthy() && lease.epoch() > lastYieldedEpoch)
                 ? lease.epoch() == 0 || lease.holder().equals(setup.name()) || unchangedCount > POLLS_PER_TIMEOUT
                 : unchangedCount > POLLS_WITH_DISK_FAULT;
     }
@@ -110,6 +113,11 @@ public final class LeaderElection {
                             "{} ends epoch {}, because its disk has a fault and a standby is healthy",
                             setup.name(),
                             epoch);
+                    return;
+                }
+                if (lab.isPartitioned()) {
+                    LOG.warn("{} ends epoch {}, because a standby reaches more nodes", setup.name(), epoch);
+                    lastYieldedEpoch = epoch + setup.config().coordinators().size() - 2;
                     return;
                 }
                 long sentNs = System.nanoTime();

@@ -106,6 +106,12 @@ final class NodeMonitor implements AutoCloseable {
                 .noneMatch(node -> node.address().equals(address) && UNREACHABLE.equals(reports.get(node.name())));
     }
 
+    Stream<NodeConfig.Coordinator> listHealthyStandbys(String activeName) {
+        return config.coordinators().stream()
+                .filter(node ->
+                        !node.name().equals(activeName) && getHealth(node).healthy());
+    }
+
     boolean hasHungDisk(Address agent) {
         return config.agents().stream()
                 .anyMatch(node ->
@@ -148,7 +154,7 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private void pollNode(NodeConfig node) {
-        NodeHealth health = requestHealth(node);
+        NodeHealth health = requestHealth(client, node, POLL_TIMEOUT);
         NodeHealth previous = reports.put(node.name(), health);
         if (previous == null || previous.healthy() != health.healthy()) {
             LOG.info("Node {} is {}", node.name(), health.state());
@@ -162,13 +168,17 @@ final class NodeMonitor implements AutoCloseable {
         }
     }
 
-    private NodeHealth requestHealth(NodeConfig node) {
+    static boolean isReachable(JsonClient client, NodeConfig node, Duration timeout) {
+        return !requestHealth(client, node, timeout).equals(UNREACHABLE);
+    }
+
+    private static NodeHealth requestHealth(JsonClient client, NodeConfig node, Duration timeout) {
         try {
             Buffer body = VertxRuntime.awaitResult(client.sendRequest(
                     node.address(),
                     HttpMethod.GET,
                     NodeHealth.PATH,
-                    POLL_TIMEOUT,
+                    timeout,
                     request -> request.send()
                             .compose(response -> response.statusCode() == 503
                                     ? response.body()

@@ -1,5 +1,6 @@
 package dev.effectcert.lab.control;
 
+import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.util.Optional;
 
@@ -31,5 +32,11 @@ final class OutdatedVerdicts {
                 ? Optional.of("Harness %s recorded the evidence, and harness %s judged it after an upgrade of the lab."
                         .formatted(published.harnessVersion(), harnessVersion))
                 : Optional.empty();
+    }
+
+    /** An upgrade restarts the agents, which aborts every run that the earlier version had started. */
+    static boolean isAbortedByUpgrade(Verdict published, String harnessVersion) {
+        return published.outcome() == Outcome.RUNNER_BLOCKED
+                && !published.harnessVersion().equals(harnessVersion);
     }
 }

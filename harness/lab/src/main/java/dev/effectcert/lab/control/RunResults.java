@@ -9,6 +9,7 @@ import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.store.ArchiveCache;
+import dev.effectcert.lab.store.ArchiveKind;
 import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,9 +19,13 @@ import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the results of finished runs from the witness nodes, through a cache on disk, and purges evidence. Thread-safe. */
 public final class RunResults {
+    private static final Logger LOG = LoggerFactory.getLogger(RunResults.class);
+
     private final LabContext lab;
     private final ArchiveCache cache;
 
@@ -90,6 +95,25 @@ public final class RunResults {
         }
         // Recorded first, so that no run offers evidence that is gone. A repeated request repeats the deletion.
         lab.store().updateRun(run.getId(), RunRecord::withPurgedEvidence);
+        lab.awaitReceipts(run.getId());
+        deletePurgedFiles(run);
+    }
+
+    /** Deletes what a restore has brought back of a purged run. A failure must not keep the lab from recovering. */
+    void repeatPurge(RunRecord run) {
+        try {
+            deletePurgedFiles(run);
+        } catch (IOException e) {
+            LOG.warn(
+                    "Cannot delete the files of run {}; repeat \"effectcert lab purge\": {}",
+                    run.getId(),
+                    e.getMessage());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void deletePurgedFiles(RunRecord run) throws IOException, InterruptedException {
         lab.bundles().deleteStreams(run.getId());
         // Last, because it stores an archive, for which full disks have no space before.
         if (!run.hasLostResults()) {
@@ -106,7 +130,8 @@ public final class RunResults {
             Path archive = scratch.resolve("reports.zip");
             ZipWriter.copyEntries(
                     loadReports(run), name -> !name.startsWith(RunExecution.LOG_DIRECTORY + "/"), archive);
-            Archive reports = new Archive(lab.archives().storeReplacement(archive), Files.size(archive));
+            Archive reports =
+                    new Archive(lab.archives().storeFile(archive, ArchiveKind.REPLACEMENT), Files.size(archive));
             lab.store().updateRun(run.getId(), current -> current.withPurgedLogs(reports));
         }
     }

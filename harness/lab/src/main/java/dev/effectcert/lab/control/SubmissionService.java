@@ -14,6 +14,7 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.transport.HttpStatusException;
 import java.time.Instant;
 import java.util.List;
@@ -78,6 +79,7 @@ public final class SubmissionService {
         long seed = Objects.requireNonNullElseGet(
                 request.seed(), () -> ThreadLocalRandom.current().nextLong(Integer.MAX_VALUE));
         Manifest manifest = build.manifest();
+        Manifests.validateManifest(build.manifestName(), manifest);
         List<Integer> groupSizes = Plan.create(seed, profile, manifest).getGroups().stream()
                 .map(HostGroup::hostCount)
                 .toList();

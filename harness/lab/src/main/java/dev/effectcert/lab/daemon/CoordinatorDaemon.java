@@ -8,6 +8,7 @@ import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.control.ActiveLab;
 import dev.effectcert.lab.control.CoordinatorSetup;
 import dev.effectcert.lab.control.LeaderElection;
+import dev.effectcert.lab.control.PartitionDetector;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.DiskMonitor;
 import dev.effectcert.lab.node.FileDescriptors;
@@ -21,6 +22,7 @@ import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.verdict.Outcome;
@@ -75,9 +77,11 @@ public final class CoordinatorDaemon {
                             archives,
                             scratchDirectory),
                     disk);
-            try (JsonServer server = new JsonServer(vertx, credentials, node.address());
+            try (JsonClient probeClient = new JsonClient(vertx, credentials);
+                    JsonServer server = new JsonServer(vertx, credentials, node.address());
                     ApiServer api = new ApiServer(vertx, credentials, node.apiAddress(), credentialFiles, lease)) {
                 ReceiptDirectory.addRoutes(server, directory);
+                PartitionDetector.addRoutes(server, probeClient, config);
                 NodeEndpoints.addRoutes(
                         server,
                         credentials,

@@ -53,7 +53,13 @@ public final class WitnessDaemon {
                         ? RegistryMember.start(
                                 vertx, credentials, server, members, index, directory.resolve("registry"))
                         : null;
-                ArchiveReplica archives = isMember ? new ArchiveReplica(server, directory.resolve("archives")) : null) {
+                ArchiveReplica archives = member != null
+                        ? new ArchiveReplica(
+                                server,
+                                directory.resolve("archives"),
+                                () -> isDeletionAllowed(
+                                        member.getState(), directory.toFile().getUsableSpace()))
+                        : null) {
             ReceiptDirectory.addRoutes(server, directory);
             Supplier<WitnessState> state = () -> WitnessState.combineStates(
                     replica.getState(), member == null ? MemberState.CURRENT : member.getState());
@@ -65,6 +71,16 @@ public final class WitnessDaemon {
             LOG.info("{} listens on {}", name, server.start());
             Thread.sleep(Long.MAX_VALUE);
         }
+    }
+
+    /** Until its member has joined, this disk may hold another registry, which needs what the peers' registry has purged. */
+    static boolean isDeletionAllowed(MemberState state, long freeBytes) {
+        return switch (state) {
+            case DIVERGED -> false;
+            // A member cannot join while its disk is full.
+            case STALE -> freeBytes < NodeHealth.MIN_FREE_DISK_BYTES;
+            default -> true;
+        };
     }
 
     private static NodeHealth checkHealth(WitnessState state, Path directory) {

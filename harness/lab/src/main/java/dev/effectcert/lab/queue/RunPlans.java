@@ -13,6 +13,7 @@ import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.legacy.Version1Migration;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,7 @@ public record RunPlans(RunStore store, ArchiveStore archives, ScratchDirectory s
     private Plan createPlan(RunDescription run) throws IOException, InterruptedException, RejectedRunException {
         Plan plan;
         try {
+            Manifests.validateManifest("manifest", run.manifest());
             plan = run.createPlan();
         } catch (InvalidInputException e) {
             throw new RejectedRunException(e);

@@ -19,12 +19,12 @@ public record StreamSizes(List<StreamSize> streams) {
 
     public record StreamSize(StreamId stream, long byteCount) {}
 
-    public static void storeSizes(RegistrySession session, Bundle evidence) throws IOException {
+    public static void storeSizes(RegistrySession session, Bundle evidence, List<StreamSeal> seals) throws IOException {
         List<StreamSize> streams = new ArrayList<>();
-        for (StreamId stream : selectStreams(evidence.listCompleteSeals())) {
+        for (StreamId stream : selectStreams(seals)) {
             streams.add(new StreamSize(stream, Files.size(evidence.getStreamPath(stream))));
         }
-        if (!streams.isEmpty()) {
+        if (evidence.getRun().shardCount() > 1) {
             session.putImmutableValue(
                     KEY_PREFIX + evidence.getRun().runId(), FORMAT.encodeValue(new StreamSizes(streams)));
         }

@@ -17,21 +17,27 @@ import java.util.function.Supplier;
  */
 public record ReceiptQuorum(
         List<Address> holders, List<Address> coordinators, Supplier<List<Instant>> memberStartTimes) {
-    public void checkNodes(Set<Address> confirmedNodes, Instant queuedAt) throws IOException {
+    /** At {@code intactAt}, the registry was known to lack nothing of the run. */
+    public void checkNodes(Set<Address> confirmedNodes, Instant intactAt) throws IOException {
         if (confirmedNodes.containsAll(coordinators)) {
             return;
         }
         List<Address> missing =
                 holders.stream().filter(node -> !confirmedNodes.contains(node)).toList();
-        if (Collections.disjoint(confirmedNodes, coordinators) || confirmedNodes.size() < 2) {
+        if (!isWriteQuorum(confirmedNodes)) {
             throw new IOException(
                     "a run needs receipts on a coordinator and one more node, but these stored none: " + missing);
         }
         // A restore of the shard stops every member.
-        if (missing.size() > 1 && memberStartTimes.get().stream().noneMatch(queuedAt::isAfter)) {
+        if (missing.size() > 1 && memberStartTimes.get().stream().noneMatch(intactAt::isAfter)) {
             throw new IOException(
                     "a run that is older than the first shard's last restart needs receipts on every coordinator, or on all nodes but one; start these, or remove them from the config: "
                             + missing);
         }
+    }
+
+    /** Returns whether every set of nodes that suffices after a restore includes one of {@code nodes}. */
+    boolean isWriteQuorum(Set<Address> nodes) {
+        return nodes.size() >= 2 && !Collections.disjoint(nodes, coordinators);
     }
 }

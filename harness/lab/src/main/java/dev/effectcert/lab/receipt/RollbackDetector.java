@@ -2,6 +2,7 @@ package dev.effectcert.lab.receipt;
 
 import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.node.PeriodicTask;
+import dev.effectcert.lab.queue.ReceiptChecks;
 import dev.effectcert.lab.queue.RegistrySession;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -49,6 +51,7 @@ public final class RollbackDetector implements AutoCloseable {
     private final List<Address> nodes;
     private final RegistrySession session;
     private final RunStore store;
+    private final ReceiptChecks checks;
     private final Map<String, Receipt> lostReceipts = new ConcurrentSkipListMap<>();
     private final List<PeriodicTask> tasks;
     private final Set<String> lostNames = ConcurrentHashMap.newKeySet();
@@ -62,6 +65,7 @@ public final class RollbackDetector implements AutoCloseable {
         this.nodes = nodes;
         this.session = session;
         this.store = store;
+        checks = new ReceiptChecks(session);
         callNodes(nodes, node -> compareReceipts(node, "", startTimeout));
         List<NodeCopier> copiers = nodes.stream().map(NodeCopier::new).toList();
         store.setWriteListener(runId -> copiers.forEach(copier -> copier.changedRunIds.add(runId)));
@@ -89,6 +93,65 @@ public final class RollbackDetector implements AutoCloseable {
      */
     public Set<Address> confirmRun(String runId, Predicate<Address> nodeFilter) throws IOException {
         Set<Address> holders = callNodes(nodes.stream().filter(nodeFilter).toList(), node -> copyRun(node, runId));
+        checkHolders(runId, holders);
+        return holders;
+    }
+
+    /** Like {@link #confirmRun}, but also throws unless the nodes satisfy {@code quorum}. */
+    public void confirmQuorum(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
+        quorum.checkNodes(confirmRun(runId, nodeFilter), getCheck(runId).checkedAt());
+    }
+
+    /**
+     * Records, for each run without a verdict, that the first shard's last restart was no restore that it lost anything in. The run
+     * then needs no more nodes than one that was queued later.
+     */
+    public void checkEarlierRuns(Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
+        Instant checkedAt = Instant.now();
+        List<String> runIds = store.listUnfinishedRuns()
+                .filter(run -> run.completion() == null)
+                .map(RunRecord::getId)
+                .toList();
+        // After a restore, a write would keep a newer disk from replacing the older ones, so every node is heard first.
+        if (runIds.isEmpty()
+                || !comparedNodes.containsAll(nodes)
+                || !nodes.stream().allMatch(nodeFilter)
+                || !lostNames.isEmpty()) {
+            return;
+        }
+        Instant restartedAt =
+                quorum.memberStartTimes().get().stream().min(Instant::compareTo).orElse(Instant.MIN);
+        for (String runId : runIds) {
+            if (!getCheck(runId).checkedAt().isAfter(restartedAt)) {
+                confirmQuorum(runId, nodeFilter, quorum);
+                checks.storeCheck(new ReceiptChecks.Check(runId, checkedAt, hasStarted(runId, nodeFilter, quorum)));
+            }
+        }
+    }
+
+    /** Like {@link #confirmRun}, but waits for no further node once a quorum holds the receipts, so that a slow one delays no client. */
+    public void awaitReceipts(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
+        Set<Address> holders = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Boolean> quorumReached = new CompletableFuture<>();
+        CompletableFuture<?>[] copies = nodes.stream()
+                .filter(nodeFilter)
+                .map(node -> CompletableFuture.runAsync(
+                        () -> {
+                            copyRun(node, runId);
+                            holders.add(node);
+                            if (quorum.isWriteQuorum(holders)) {
+                                quorumReached.complete(true);
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.anyOf(quorumReached, CompletableFuture.allOf(copies))
+                .exceptionally(_ -> false)
+                .join();
+        checkHolders(runId, holders);
+    }
+
+    private void checkHolders(String runId, Set<Address> holders) throws IOException {
         if (!lostNames.isEmpty()) {
             throw new IOException(PROBLEM);
         }
@@ -98,7 +161,6 @@ public final class RollbackDetector implements AutoCloseable {
         if (holders.isEmpty()) {
             throw new IOException("no node outside the registry stored the receipts of run " + runId);
         }
-        return holders;
     }
 
     /** Records that the run's engine is about to start, on the nodes that {@code nodeFilter} accepts. */
@@ -118,7 +180,7 @@ public final class RollbackDetector implements AutoCloseable {
                 hasStarted.set(true);
             }
         });
-        return hasStarted.get();
+        return hasStarted.get() || getCheck(runId).hasStarted();
     }
 
     /** Returns, on this machine's clock, when each of {@code targets} that responds was started. */
@@ -150,8 +212,11 @@ public final class RollbackDetector implements AutoCloseable {
                 .toList();
     }
 
-    /** Writes the lost facts to the registry, returns them, and ends the epoch if there were any. Safe to repeat. */
-    public List<LostWrite> acceptRollback() {
+    /**
+     * Writes the lost facts to the registry, returns them, and ends the epoch if there were any. Safe to repeat.
+     * {@code purger} deletes the files of a run whose purge was lost.
+     */
+    public List<LostWrite> acceptRollback(Consumer<RunRecord> purger) {
         List<LostWrite> lostWrites = listLostWrites();
         // A publication undoes the cancellation of a lost submission, and so must precede the team's own.
         sortLostReceipts()
@@ -164,6 +229,9 @@ public final class RollbackDetector implements AutoCloseable {
                         store.restoreRun(receipt.run().getId(), stored -> receipt.restoreRecord(stored, rerunId));
                     }
                 });
+        lostWrites.stream()
+                .filter(write -> write.kind() == LostWrite.Kind.PURGED)
+                .forEach(write -> purger.accept(store.getRun(write.runId())));
         if (!lostWrites.isEmpty()) {
             LOG.warn("The operator accepted the rollback, and {} receipts were restored", lostWrites.size());
             session.closeSession();
@@ -186,7 +254,11 @@ public final class RollbackDetector implements AutoCloseable {
             throws IOException {
         quorum.checkNodes(
                 callNodes(nodes.stream().filter(nodeFilter).toList(), call),
-                store.getRun(runId).spec().queuedAt());
+                getCheck(runId).checkedAt());
+    }
+
+    private ReceiptChecks.Check getCheck(String runId) {
+        return checks.getCheck(store.getRun(runId).spec());
     }
 
     /** Returns the nodes for which {@code call} succeeded. */

@@ -76,7 +76,9 @@ final class ApiRoutes {
         server.addJsonRoute(
                 HttpMethod.GET, "/runs/:runId", call -> call.getRuns().getStatus(call.getRunId()));
         server.addJsonRoute(
-                HttpMethod.POST, "/runs/:runId/cancel", call -> call.getRuns().cancelRun(call.getRunId()));
+                HttpMethod.POST,
+                "/runs/:runId/cancel",
+                call -> call.lab().acknowledgeChange(call.getRuns().cancelRun(call.getRunId())));
         server.addTransferRoute(
                 HttpMethod.GET,
                 "/runs/:runId/reports.zip",
@@ -104,7 +106,8 @@ final class ApiRoutes {
     private static RunStatus submitRun(ApiCall call) {
         RunRequest request =
                 YamlFiles.bindTree("request", receiveObject(call.http()).removeNulls(), RunRequest.class);
-        return call.getRuns().getStatus(call.lab().getSubmissionService().submitRun(call.team(), request));
+        String runId = call.lab().getSubmissionService().submitRun(call.team(), request);
+        return call.lab().acknowledgeChange(call.getRuns().getStatus(runId));
     }
 
     private static ObjectNode receiveObject(HttpCall http) {

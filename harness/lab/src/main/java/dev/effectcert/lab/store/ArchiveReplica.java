@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -31,8 +32,8 @@ import org.slf4j.LoggerFactory;
 /** One witness node's copies of the lab's archives: immutable files that are named by their digests. Thread-safe. */
 public final class ArchiveReplica implements AutoCloseable {
     static final String CONTENT_PATH = "/archives/v1/content/";
-    /** The query parameter of an upload that lets a larger archive be deleted, and may therefore use the reserved space. */
-    static final String REPLACEMENT_PARAMETER = "replacement";
+    /** The query parameter that names the {@link ArchiveKind} of an upload. */
+    static final String KIND_PARAMETER = "kind";
 
     /** Returns the byte count of a digest's archive, or -1 if the replica lacks it. */
     static final Endpoint<String, Long> GET_SIZE = new Endpoint<>("/archives/v1/size", String.class, Long.class);
@@ -56,12 +57,10 @@ public final class ArchiveReplica implements AutoCloseable {
     // An operator waits for the first pass before taking down another node.
     private static final long FIRST_SCRUB_BYTES_PER_SECOND = 100 << 20;
     private static final long SCRUB_BYTES_PER_SECOND = 5 << 20;
-    // Archives share the disk with evidence and the registry, which must not run out first.
-    private static final long RESERVED_BYTES = 256 << 20;
-    private static final long RESERVED_BYTES_FOR_REPLACEMENT = 8 << 20;
 
     private final Path directory;
     private final Path uploadDirectory;
+    private final BooleanSupplier isDeletionAllowed;
     private final LongSupplier usableBytes;
     private final Set<String> verifiedDigests = ConcurrentHashMap.newKeySet();
     private final String instanceId = UUID.randomUUID().toString();
@@ -70,11 +69,14 @@ public final class ArchiveReplica implements AutoCloseable {
     /** {@code instanceId} was read before the registry confirmed that no run needs the archive. */
     record Deletion(String digest, String instanceId) {}
 
-    public ArchiveReplica(JsonServer server, Path directory) throws IOException {
-        this(server, directory, directory.toFile()::getUsableSpace);
+    /** While {@code isDeletionAllowed} is false, a deletion has no effect. The coordinator repeats it later. */
+    public ArchiveReplica(JsonServer server, Path directory, BooleanSupplier isDeletionAllowed) throws IOException {
+        this(server, directory, isDeletionAllowed, directory.toFile()::getUsableSpace);
     }
 
-    ArchiveReplica(JsonServer server, Path directory, LongSupplier usableBytes) throws IOException {
+    ArchiveReplica(JsonServer server, Path directory, BooleanSupplier isDeletionAllowed, LongSupplier usableBytes)
+            throws IOException {
+        this.isDeletionAllowed = isDeletionAllowed;
         this.usableBytes = usableBytes;
         this.directory = createPrivateDirectory(directory);
         FileSync.syncPath(directory.resolve(".."));
@@ -125,9 +127,8 @@ public final class ArchiveReplica implements AutoCloseable {
         Path file = getFile(digest);
         try (ScratchDirectory scratch = ScratchDirectory.createIn(uploadDirectory)) {
             Path upload = scratch.resolve("archive");
-            long reservedBytes = Boolean.parseBoolean(call.getQueryParameter(REPLACEMENT_PARAMETER))
-                    ? RESERVED_BYTES_FOR_REPLACEMENT
-                    : RESERVED_BYTES;
+            String kind = call.getQueryParameter(KIND_PARAMETER);
+            long reservedBytes = (kind == null ? ArchiveKind.ORDINARY : ArchiveKind.valueOf(kind)).getReservedBytes();
             call.receiveFile(upload, Math.max(0, usableBytes.getAsLong() - reservedBytes));
             if (!Sha256.digestFile(upload).equals(digest)) {
                 throw new HttpStatusException(422, "the content does not have the digest " + digest);
@@ -179,6 +180,9 @@ public final class ArchiveReplica implements AutoCloseable {
         if (!deletion.instanceId().equals(instanceId)) {
             throw new HttpStatusException(
                     409, "the node has restarted since the deletion of " + digest + " was decided");
+        }
+        if (!isDeletionAllowed.getAsBoolean()) {
+            return false;
         }
         verifiedDigests.remove(digest);
         getCorruptFile(digest).toFile().delete();

@@ -62,19 +62,13 @@ public final class ArchiveStore implements AutoCloseable {
 
     /** Returns the digest of {@code file} once a majority has fsynced it. {@link #repairReplicas} supplies the rest. */
     public String storeFile(Path file) throws IOException, InterruptedException {
-        return storeFile(file, false);
+        return storeFile(file, ArchiveKind.ORDINARY);
     }
 
-    /** Like {@link #storeFile}, for an archive that lets a larger one be deleted. A nearly full disk accepts it. */
-    public String storeReplacement(Path file) throws IOException, InterruptedException {
-        return storeFile(file, true);
-    }
-
-    private String storeFile(Path file, boolean isReplacement) throws IOException, InterruptedException {
+    public String storeFile(Path file, ArchiveKind kind) throws IOException, InterruptedException {
         String digest = Sha256.digestFile(file);
         // An existing copy proves nothing: it may be corrupt, or renamed without an fsync of its directory.
-        BlockingQueue<Response<Void>> responses =
-                callReplicas(replica -> uploadFile(replica, digest, file, isReplacement));
+        BlockingQueue<Response<Void>> responses = callReplicas(replica -> uploadFile(replica, digest, file, kind));
         List<String> failures = new ArrayList<>();
         for (int storedCount = 0; storedCount <= replicas.size() / 2; ) {
             Response<Void> response = responses.take();
@@ -191,7 +185,7 @@ public final class ArchiveStore implements AutoCloseable {
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
             Path file = scratch.resolve("archive");
             fetchFile(digest, file);
-            VertxRuntime.awaitResult(uploadFile(replica, digest, file, false));
+            VertxRuntime.awaitResult(uploadFile(replica, digest, file, ArchiveKind.ORDINARY));
             LOG.info("Copied archive {} to {}", digest, replica);
         } catch (IOException e) {
             LOG.warn("Cannot copy archive {} to {}: {}", digest, replica, e.getMessage());
@@ -209,9 +203,8 @@ public final class ArchiveStore implements AutoCloseable {
         return client.callEndpointAsync(replica, ArchiveReplica.GET_SIZE, digest, CALL_TIMEOUT);
     }
 
-    private Future<Void> uploadFile(Address replica, String digest, Path file, boolean isReplacement) {
-        String uri =
-                ArchiveReplica.CONTENT_PATH + digest + "?" + ArchiveReplica.REPLACEMENT_PARAMETER + "=" + isReplacement;
+    private Future<Void> uploadFile(Address replica, String digest, Path file, ArchiveKind kind) {
+        String uri = ArchiveReplica.CONTENT_PATH + digest + "?" + ArchiveReplica.KIND_PARAMETER + "=" + kind.name();
         return vertx.fileSystem()
                 .open(file.toString(), new OpenOptions().setWrite(false).setCreate(false))
                 .compose(content -> content.size()

@@ -1,6 +1,7 @@
 package dev.effectcert.lab.store;
 
 import dev.effectcert.coordinator.RunExecution;
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.archive.ArchiveExtractor;
@@ -13,24 +14,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * Keeps judged bundles on the witness nodes without storing a complete stream twice. Its writer closed such a stream, so
  * a majority holds every batch until the purge, and its seal fixes every byte. An archive holds the rest of the bundle:
- * the index, and each defective stream, which a second export might not reproduce. Blocking and thread-safe.
+ * the index, and each defective stream, which a second export might not reproduce, or that its shard has lost. Blocking and thread-safe.
  */
 public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration timeout, Path scratchParent) {
-    /** Stores {@code bundle}, the evidence in {@code outputDirectory}, and returns the digest of its archive. */
-    public String storeBundle(Bundle bundle, Path outputDirectory) throws IOException, InterruptedException {
+    /** {@code witnessSeals} are those of the streams that the archive leaves to the witness nodes. */
+    public record StoredBundle(String archiveDigest, List<StreamSeal> witnessSeals) {}
+
+    /** Stores {@code bundle}, the evidence in {@code outputDirectory}. */
+    public StoredBundle storeBundle(Bundle bundle, Path outputDirectory) throws IOException, InterruptedException {
         List<String> alterations = bundle.findAlterations();
         if (!alterations.isEmpty()) {
             // The witness would restore other bytes than those that were judged.
             throw new IOException("the coordinator's copy of the evidence changed after the export: " + alterations);
         }
         Path evidenceDirectory = outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY);
-        Set<Path> completeStreams = bundle.listCompleteSeals().stream()
+        List<StreamSeal> witnessSeals = bundle.listCompleteSeals().stream()
+                .filter(seal -> isOnWitness(bundle, seal.stream()))
+                .toList();
+        Set<Path> completeStreams = witnessSeals.stream()
                 .map(seal -> bundle.getStreamPath(seal.stream()))
                 .collect(Collectors.toSet());
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
@@ -39,7 +47,7 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
                     outputDirectory,
                     file -> file.startsWith(evidenceDirectory) && !completeStreams.contains(file),
                     archive);
-            return archives.storeFile(archive);
+            return new StoredBundle(archives.storeFile(archive, ArchiveKind.RESULT), witnessSeals);
         }
     }
 
@@ -62,6 +70,16 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
         witness.deleteRun(runId, timeout);
     }
 
+    /** The export may have read a range before a restore of the shard, and then holds its only copy. */
+    private boolean isOnWitness(Bundle bundle, StreamId stream) {
+        try {
+            return witness.hasStreams(
+                    bundle.getRun().runId(), Map.of(stream, Files.size(bundle.getStreamPath(stream))));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     private void restoreStreams(Bundle bundle, Path exportDirectory) throws IOException {
         if (bundle.getRun().shardCount() > witness.getShardCount()) {
             throw new HttpStatusException(
@@ -69,7 +87,9 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
                     "run %s has evidence on %s shards, but the lab's config has only %s; its operator must put the others back"
                             .formatted(bundle.getRun().runId(), bundle.getRun().shardCount(), witness.getShardCount()));
         }
-        List<StreamSeal> seals = bundle.listCompleteSeals();
+        List<StreamSeal> seals = bundle.listCompleteSeals().stream()
+                .filter(seal -> Files.notExists(bundle.getStreamPath(seal.stream())))
+                .toList();
         Bundle export = witness.exportBundle(bundle.getRun(), seals, exportDirectory, timeout);
         List<StreamSeal> exportedSeals = export.listCompleteSeals();
         for (StreamSeal seal : seals) {

@@ -38,6 +38,14 @@ class OutdatedVerdictsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"old, runner_blocked false, true", "new, runner_blocked false, false", "old, fail false, false"})
+    void shouldBlameTheUpgradeOnlyForAnAbortedRunOfAnEarlierVersion(
+            String harnessVersion, String published, boolean expected) throws IOException {
+        assertThat(OutdatedVerdicts.isAbortedByUpgrade(createVerdict(harnessVersion, 2, published), "new"))
+                .isEqualTo(expected);
+    }
+
     private static Verdict createVerdict(String harnessVersion, int rulesVersion, String outcomeAndCertifying)
             throws IOException {
         String[] fields = outcomeAndCertifying.split(" ", -1);

@@ -87,7 +87,7 @@ public abstract class RegistryFixture {
             memberResources.push(server);
             memberResources.push(RegistryMember.start(
                     vertx, credentials, server, members, index, directory.resolve("member-" + index)));
-            memberResources.push(new ArchiveReplica(server, directory.resolve("archives-" + index)));
+            memberResources.push(new ArchiveReplica(server, directory.resolve("archives-" + index), () -> true));
             server.start();
         }
     }

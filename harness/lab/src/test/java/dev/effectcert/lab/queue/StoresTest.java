@@ -16,6 +16,7 @@ import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.verdict.Outcome;
 import java.nio.file.Path;
@@ -242,10 +243,26 @@ class StoresTest extends RegistryFixture {
         assertThat(runs.cancelRun("run").cancelRequested()).isEqualTo(outcome != Outcome.PASS);
     }
 
+    @Test
+    void shouldRejectAQueuedRunWhoseManifestIsNoLongerValid() {
+        startRun("run", storeBuild("red", "build", 20));
+        ObjectNode tree = Json.MAPPER.valueToTree(MANIFEST);
+        tree.withObjectProperty("host").putArray("command");
+        Manifest manifest = Json.MAPPER.convertValue(tree, Manifest.class);
+
+        assertThatThrownBy(() -> loadPlan(
+                        new RunDescription("run", "", "", 1, manifest, Profiles.load("quick"), 1, 1, 1), false))
+                .isInstanceOf(RunPlans.RejectedRunException.class)
+                .hasMessageContaining("host.command");
+    }
+
     private Plan loadPlan(String runId, long seed, Profile profile, boolean isRegistered) throws Exception {
+        return loadPlan(new RunDescription(runId, "", "", seed, MANIFEST, profile, 1, 1, 1), isRegistered);
+    }
+
+    private Plan loadPlan(RunDescription run, boolean isRegistered) throws Exception {
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
-            return new RunPlans(runs, archives, scratch)
-                    .loadPlan(new RunDescription(runId, "", "", seed, MANIFEST, profile, 1, 1, 1), isRegistered);
+            return new RunPlans(runs, archives, scratch).loadPlan(run, isRegistered);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.effectcert.lab.receipt;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.transport.Address;
 import java.io.IOException;
@@ -57,6 +58,27 @@ class ReceiptQuorumTest {
         assertThat(isAccepted(holders, coordinators, survivor, 0, 200)).isTrue();
         assertThat(isAccepted(holders, coordinators, survivor, 0, 200, 200)).isTrue();
         assertThat(isAccepted(holders, coordinators, survivor, 200, 200)).isFalse();
+    }
+
+    /** The survivors hold the same records as after a restore that only the lost machine could reveal. */
+    @Test
+    void knownIssueRunWaitsForAMachineThatIsDownSinceTheRestartOfTheShard() {
+        List<Address> holders =
+                IntStream.rangeClosed(1, 4).mapToObj(Address::ofLoopback).toList();
+        boolean isAccepted =
+                isAccepted(holders, holders.subList(2, 4), Set.of(holders.get(1), holders.get(3)), 200, 200);
+
+        assertThatThrownBy(() -> assertThat(isAccepted).isTrue()).isInstanceOf(AssertionError.class);
+    }
+
+    /** After a restore, the loss of that one node would hide the verdict. */
+    @Test
+    void knownIssueRunWaitsWhileOneCoordinatorIsTheOnlyHolderThatIsUp() {
+        List<Address> holders =
+                IntStream.rangeClosed(1, 3).mapToObj(Address::ofLoopback).toList();
+        boolean isAccepted = isAccepted(holders, holders.subList(1, 3), Set.of(holders.getLast()), 0, 0, 0);
+
+        assertThatThrownBy(() -> assertThat(isAccepted).isTrue()).isInstanceOf(AssertionError.class);
     }
 
     private static boolean isAccepted(

@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RollbackDetectorTest extends RegistryFixture {
     private final List<Address> nodes = new ArrayList<>();
+    private final List<RunRecord> purgedRuns = new ArrayList<>();
     private RegistrySession session;
     private RunStore runs;
     private RollbackDetector detector;
@@ -44,11 +47,7 @@ class RollbackDetectorTest extends RegistryFixture {
 
     @BeforeEach
     void startLab() throws IOException {
-        for (String name : List.of("first", "second")) {
-            JsonServer server = addResource(new JsonServer(vertx, credentials, Address.ofLoopback(0)));
-            ReceiptDirectory.addRoutes(server, directory.resolve(name));
-            nodes.add(server.start());
-        }
+        Stream.of("first", "second").forEach(this::startNode);
         startRegistry(directory.resolve("original"));
         startEpoch(nodes);
         startRun("run");
@@ -68,7 +67,7 @@ class RollbackDetectorTest extends RegistryFixture {
         startEpoch(nodes.subList(1, 2));
         assertThat(detector.findProblem()).isPresent();
         assertThatThrownBy(() -> detector.confirmRun("run", _ -> true)).hasMessageContaining("rolled back");
-        assertThat(detector.acceptRollback())
+        assertThat(detector.acceptRollback(purgedRuns::add))
                 .containsExactly(
                         new LostWrite("run-attempt2", "red", LostWrite.Kind.QUEUED, null),
                         new LostWrite("cancelled", "red", LostWrite.Kind.CANCELLED, null),
@@ -92,7 +91,7 @@ class RollbackDetectorTest extends RegistryFixture {
         runs.updateRun("run", run -> run.withSchedule(new RunArchives.Archive("schedule", 1)));
         startEpoch(nodes);
 
-        detector.acceptRollback();
+        detector.acceptRollback(purgedRuns::add);
 
         assertThat(runs.getRun("run").listRequiredArchives()).isEmpty();
     }
@@ -122,10 +121,12 @@ class RollbackDetectorTest extends RegistryFixture {
         Files.write(file, content);
 
         startEpoch(nodes.subList(0, 1));
-        assertThatThrownBy(detector::acceptRollback)
+        assertThatThrownBy(() -> detector.acceptRollback(purgedRuns::add))
                 .hasMessageContaining(file.getFileName().toString());
         startEpoch(nodes);
-        assertThat(detector.acceptRollback()).extracting(LostWrite::outcome).containsExactly(Outcome.FAIL);
+        assertThat(detector.acceptRollback(purgedRuns::add))
+                .extracting(LostWrite::outcome)
+                .containsExactly(Outcome.FAIL);
     }
 
     @Test
@@ -135,7 +136,7 @@ class RollbackDetectorTest extends RegistryFixture {
         storeCompletion(Outcome.RUNNER_BLOCKED);
 
         startEpoch(nodes);
-        detector.acceptRollback();
+        detector.acceptRollback(purgedRuns::add);
         startEpoch(nodes);
         assertThat(detector.findProblem()).isEmpty();
         assertThat(runs.getRun("run").completion().warnings())
@@ -153,10 +154,12 @@ class RollbackDetectorTest extends RegistryFixture {
         finishRun(Outcome.PASS);
         rollBackTo("run");
         startEpoch(nodes.subList(1, 2));
-        detector.acceptRollback();
+        detector.acceptRollback(purgedRuns::add);
 
         startEpoch(nodes);
-        assertThat(detector.acceptRollback()).extracting(LostWrite::outcome).containsExactly(Outcome.FAIL);
+        assertThat(detector.acceptRollback(purgedRuns::add))
+                .extracting(LostWrite::outcome)
+                .containsExactly(Outcome.FAIL);
     }
 
     @Test
@@ -189,7 +192,9 @@ class RollbackDetectorTest extends RegistryFixture {
         runs.updateRun("run", run -> run.withPublication(createCompletion(Outcome.PASS)));
         startEpoch(nodes);
 
-        assertThat(detector.acceptRollback()).extracting(LostWrite::kind).contains(LostWrite.Kind.FINISHED);
+        assertThat(detector.acceptRollback(purgedRuns::add))
+                .extracting(LostWrite::kind)
+                .contains(LostWrite.Kind.FINISHED);
 
         startEpoch(nodes);
         assertThat(detector.findProblem()).isEmpty();
@@ -208,8 +213,10 @@ class RollbackDetectorTest extends RegistryFixture {
         storeCompletion(Outcome.PASS);
         startEpoch(nodes);
 
-        assertThat(detector.acceptRollback()).containsExactly(new LostWrite("run", "red", LostWrite.Kind.PURGED, null));
+        assertThat(detector.acceptRollback(purgedRuns::add))
+                .containsExactly(new LostWrite("run", "red", LostWrite.Kind.PURGED, null));
         assertThat(runs.getRun("run").archives().evidencePurged()).isTrue();
+        assertThat(purgedRuns).containsExactly(runs.getRun("run"));
     }
 
     @ParameterizedTest
@@ -226,7 +233,7 @@ class RollbackDetectorTest extends RegistryFixture {
         rollBackTo();
         startEpoch(nodes);
 
-        detector.acceptRollback();
+        detector.acceptRollback(purgedRuns::add);
 
         assertThat(runs.getRun("run"))
                 .returns(Outcome.FAIL, RunRecord::getOutcome)
@@ -264,6 +271,30 @@ class RollbackDetectorTest extends RegistryFixture {
                 .hasMessageContaining("the rollback");
     }
 
+    @Test
+    void shouldSurviveTheLossOfAMachineOnceEveryNodeWasHeardAfterTheRestart() throws IOException {
+        Stream.of("third", "fourth").forEach(this::startNode);
+        Predicate<Address> isSurvivor = Set.of(nodes.get(1), nodes.get(3))::contains;
+        List<Instant> memberStartTimes = new ArrayList<>(List.of(Instant.MIN));
+        ReceiptQuorum quorum = new ReceiptQuorum(nodes, nodes.subList(2, 4), () -> memberStartTimes);
+        startEpoch(nodes);
+        detector.recordStart("run", isSurvivor.negate(), quorum);
+        memberStartTimes.set(0, Instant.now());
+
+        detector.checkEarlierRuns(isSurvivor, quorum);
+        assertThatThrownBy(() -> detector.confirmQuorum("run", isSurvivor, quorum))
+                .hasMessageContaining("last restart");
+
+        detector.checkEarlierRuns(_ -> true, quorum);
+        startEpoch(nodes);
+        detector.confirmQuorum("run", isSurvivor, quorum);
+        assertThat(detector.hasStarted("run", isSurvivor, quorum)).isTrue();
+
+        memberStartTimes.set(0, Instant.now());
+        assertThatThrownBy(() -> detector.confirmQuorum("run", isSurvivor, quorum))
+                .hasMessageContaining("last restart");
+    }
+
     private void startEpoch(List<Address> reachableNodes) {
         session = openSession();
         runs = new RunStore(session);
@@ -295,5 +326,11 @@ class RollbackDetectorTest extends RegistryFixture {
     private void storeCompletion(Outcome outcome) {
         Completion completion = createCompletion(outcome);
         runs.updateRun("run", run -> run.withCompletion(new RunArchives.Archive("reports", 1), completion));
+    }
+
+    private void startNode(String name) {
+        JsonServer server = addResource(new JsonServer(vertx, credentials, Address.ofLoopback(0)));
+        ReceiptDirectory.addRoutes(server, directory.resolve(name));
+        nodes.add(server.start());
     }
 }

@@ -1,6 +1,7 @@
 package dev.effectcert.lab.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -33,6 +34,7 @@ class ArchiveStoreTest {
     private final List<ArchiveReplica> replicas = new ArrayList<>();
     private final List<PortReservation> ports = new ArrayList<>();
     private final Credentials credentials = Credentials.generateRandom();
+    private final AtomicBoolean isDeletionAllowed = new AtomicBoolean(true);
     private final AtomicLong usableBytes = new AtomicLong(Long.MAX_VALUE);
     private List<Address> addresses;
     private ArchiveStore store;
@@ -47,8 +49,11 @@ class ArchiveStoreTest {
             ports.add(PortReservation.reserve());
             servers.add(new JsonServer(
                     vertx, credentials, Address.ofLoopback(ports.getLast().getPort())));
-            replicas.add(
-                    new ArchiveReplica(servers.getLast(), directory.resolve("replica-" + index), usableBytes::get));
+            replicas.add(new ArchiveReplica(
+                    servers.getLast(),
+                    directory.resolve("replica-" + index),
+                    isDeletionAllowed::get,
+                    usableBytes::get));
         }
         addresses = servers.stream().map(JsonServer::start).toList();
         store = new ArchiveStore(vertx, credentials, addresses);
@@ -157,11 +162,44 @@ class ArchiveStoreTest {
     }
 
     @Test
+    void shouldAcceptAResultInTheSpaceThatEvidenceLeaves() throws Exception {
+        usableBytes.set(64 << 20);
+
+        store.fetchFile(store.storeFile(source, ArchiveKind.RESULT), directory.resolve("fetched"));
+        assertThat(directory.resolve("fetched")).hasSameBinaryContentAs(source);
+    }
+
+    /** An aborted run's archive includes its streams, and its verdict waits for that archive. */
+    @Test
+    void knownIssueResultThatExceedsTheSpaceThatEvidenceLeavesIsRefused() throws Exception {
+        usableBytes.set(64 << 20);
+        Files.write(source, new byte[41 << 20]);
+
+        assertThatThrownBy(() -> assertThatCode(() -> store.storeFile(source, ArchiveKind.RESULT))
+                        .doesNotThrowAnyException())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("no majority");
+    }
+
+    @Test
+    void shouldKeepAPurgedArchiveUntilTheReplicaAllowsDeletions() throws Exception {
+        String digest = storeOnAllReplicas();
+        isDeletionAllowed.set(false);
+
+        store.repairReplicas(digest::equals, directory);
+        assertThat(replicas.getFirst().listDigests()).containsExactly(digest);
+
+        isDeletionAllowed.set(true);
+        store.repairReplicas(digest::equals, directory);
+        assertThat(replicas.getFirst().listDigests()).isEmpty();
+    }
+
+    @Test
     void shouldAcceptOnlyAReplacementOnNearlyFullDisks() throws Exception {
         usableBytes.set(240 << 20);
         assertThatThrownBy(() -> store.storeFile(source)).hasMessageContaining("no majority");
 
-        store.fetchFile(store.storeReplacement(source), directory.resolve("fetched"));
+        store.fetchFile(store.storeFile(source, ArchiveKind.REPLACEMENT), directory.resolve("fetched"));
         assertThat(directory.resolve("fetched")).hasSameBinaryContentAs(source);
     }
 
@@ -208,7 +246,7 @@ class ArchiveStoreTest {
         Path existing = Files.createDirectory(directory.resolve("existing"));
         Files.setPosixFilePermissions(existing, PosixFilePermissions.fromString("rwxr-xr-x"));
         replicas.add(new ArchiveReplica(
-                new JsonServer(vertx, Credentials.generateRandom(), Address.ofLoopback(0)), existing));
+                new JsonServer(vertx, Credentials.generateRandom(), Address.ofLoopback(0)), existing, () -> true));
 
         assertThat(readPermissions(existing)).isEqualTo("rwx------");
     }
@@ -218,7 +256,8 @@ class ArchiveStoreTest {
             replicas.get(index).close();
             servers.get(index).close();
             servers.set(index, new JsonServer(vertx, credentials, addresses.get(index)));
-            replicas.set(index, new ArchiveReplica(servers.get(index), directory.resolve("replica-" + index)));
+            replicas.set(
+                    index, new ArchiveReplica(servers.get(index), directory.resolve("replica-" + index), () -> true));
             servers.get(index).start();
         }
     }

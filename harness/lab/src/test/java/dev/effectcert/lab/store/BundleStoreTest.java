@@ -77,7 +77,7 @@ class BundleStoreTest {
 
     @Test
     void shouldArchiveOnlyDefectiveStreamsAndRestoreEveryFile() throws Exception {
-        String digest = store.storeBundle(bundle, directory.resolve("judged"));
+        String digest = store.storeBundle(bundle, directory.resolve("judged")).archiveDigest();
         store.archives().fetchFile(digest, directory.resolve("archive"));
         try (ZipFile archive = new ZipFile(directory.resolve("archive").toFile())) {
             assertThat(archive.stream().map(ZipEntry::getName).filter(name -> name.endsWith(".stream")))
@@ -95,13 +95,8 @@ class BundleStoreTest {
 
     @Test
     void shouldRestoreNothingWhenEveryReplicaHasLostACompleteStream() throws Exception {
-        String digest = store.storeBundle(bundle, directory.resolve("judged"));
-        store.deleteStreams(RUN.runId());
-        await().atMost(TIMEOUT)
-                .until(() -> store.witness()
-                        .exportBundle(RUN, bundle.listCompleteSeals(), directory.resolve("probe"), TIMEOUT)
-                        .listCompleteSeals()
-                        .isEmpty());
+        String digest = store.storeBundle(bundle, directory.resolve("judged")).archiveDigest();
+        deleteStreams();
 
         assertThatThrownBy(() -> store.restoreBundle(digest, directory))
                 .hasMessage("no witness node supplied all of stream agent0-lane0-shard0 of run run-1");
@@ -117,6 +112,26 @@ class BundleStoreTest {
                 .hasMessageContainingAll("changed after the export", "agent0-lane0-shard0.stream");
     }
 
+    @Test
+    void shouldArchiveACompleteStreamThatTheShardLostAfterTheExport() throws Exception {
+        deleteStreams();
+
+        BundleStore.StoredBundle stored = store.storeBundle(bundle, directory.resolve("judged"));
+
+        assertThat(stored.witnessSeals()).isEmpty();
+        assertThat(store.restoreBundle(stored.archiveDigest(), directory).findAlterations())
+                .isEmpty();
+    }
+
+    private void deleteStreams() throws IOException {
+        store.deleteStreams(RUN.runId());
+        await().atMost(TIMEOUT)
+                .until(() -> store.witness()
+                        .exportBundle(RUN, bundle.listCompleteSeals(), directory.resolve("probe"), TIMEOUT)
+                        .listCompleteSeals()
+                        .isEmpty());
+    }
+
     private BundleStore startShard() throws IOException {
         Credentials credentials = Credentials.generateRandom();
         WitnessTopology topology = new WitnessTopology(
@@ -126,7 +141,7 @@ class BundleStoreTest {
                     new JsonServer(vertx, credentials, topology.nodes().get(index));
             resources.add(
                     WitnessNode.start(vertx, credentials, server, topology, index, directory.resolve("node-" + index)));
-            resources.add(new ArchiveReplica(server, directory.resolve("archives-" + index)));
+            resources.add(new ArchiveReplica(server, directory.resolve("archives-" + index), () -> true));
             resources.add(server);
             server.start();
         }

@@ -1,0 +1,127 @@
+package dev.effectcert.lab.control;
+
+import dev.effectcert.lab.config.LabConfig;
+import dev.effectcert.lab.config.NodeConfig;
+import dev.effectcert.lab.node.PeriodicTask;
+import dev.effectcert.transport.Empty;
+import dev.effectcert.transport.Endpoint;
+import dev.effectcert.transport.HttpStatusException;
+import dev.effectcert.transport.JsonClient;
+import dev.effectcert.transport.JsonServer;
+import dev.effectcert.transport.NoResponseException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells an agent or a shard that is down from one that only the active coordinator cannot reach, by asking the standbys. A shard is
+ * reachable if a majority of its witnesses is. Thread-safe.
+ */
+public final class PartitionDetector implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionDetector.class);
+
+    /** Returns the names of the agents and witnesses that respond to the callee now. */
+    private static final Endpoint<Empty, String[]> PROBE_NODES =
+            new Endpoint<>("/coordinator/v1/probe-nodes", Empty.class, String[].class);
+
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final LabConfig config;
+    private final String coordinatorName;
+    private final NodeMonitor nodes;
+    private final JsonClient client;
+    private final PeriodicTask task;
+    private volatile boolean isPartitioned;
+
+    /** Takes ownership of {@code client}. */
+    PartitionDetector(LabConfig config, String coordinatorName, NodeMonitor nodes, JsonClient client) {
+        this.config = config;
+        this.coordinatorName = coordinatorName;
+        this.nodes = nodes;
+        this.client = client;
+        task = new PeriodicTask("partition-check", CHECK_INTERVAL, this::checkNodes);
+    }
+
+    public static void addRoutes(JsonServer server, JsonClient client, LabConfig config) {
+        server.addRoute(PROBE_NODES, _ -> probeNodes(client, config).toArray(String[]::new));
+    }
+
+    /** Returns whether a healthy standby reaches more agents and shards than this coordinator, and all that this one does. */
+    boolean isPartitioned() {
+        return isPartitioned;
+    }
+
+    @Override
+    public void close() {
+        task.close();
+        client.close();
+    }
+
+    private void checkNodes() {
+        Set<String> polledTargets = listTargets(config.listNodes().stream()
+                .filter(node -> nodes.mayRespond(node.address()))
+                .map(NodeConfig::name)
+                .toList());
+        isPartitioned = polledTargets.size()
+                        < config.agents().size() + config.shards().size()
+                && nodes.listHealthyStandbys(coordinatorName).anyMatch(standby -> reachesMore(standby, polledTargets));
+    }
+
+    /** Only a strict superset counts, so that two coordinators never hand the lease back and forth. */
+    private boolean reachesMore(NodeConfig standby, Set<String> polledTargets) {
+        Set<String> standbyTargets;
+        try {
+            standbyTargets = listTargets(List.of(client.callEndpoint(
+                    standby.address(), PROBE_NODES, Empty.INSTANCE, PROBE_TIMEOUT.multipliedBy(2))));
+        } catch (NoResponseException | HttpStatusException _) {
+            return false;
+        }
+        if (polledTargets.containsAll(standbyTargets)) {
+            return false;
+        }
+        // Probed again, because a node may have started since its last poll.
+        Set<String> ownTargets = listTargets(probeNodes(client, config));
+        boolean reachesMore = standbyTargets.containsAll(ownTargets)
+                && standbyTargets.stream()
+                        .anyMatch(target -> !polledTargets.contains(target) && !ownTargets.contains(target));
+        if (reachesMore) {
+            LOG.warn("{} reaches {}, and {} only {}", standby.name(), standbyTargets, coordinatorName, ownTargets);
+        }
+        return reachesMore;
+    }
+
+    /** Returns the agents among {@code nodeNames}, and the shards that have a majority among them. */
+    private Set<String> listTargets(Collection<String> nodeNames) {
+        Stream<String> shards = IntStream.range(0, config.shards().size())
+                .filter(index -> config.shards().get(index).witnesses().stream()
+                                .filter(node -> nodeNames.contains(node.name()))
+                                .count()
+                        > LabConfig.WITNESSES_PER_SHARD / 2)
+                .mapToObj(index -> "shard " + index);
+        return Stream.concat(config.agents().stream().map(NodeConfig::name).filter(nodeNames::contains), shards)
+                .collect(Collectors.toSet());
+    }
+
+    private static Set<String> probeNodes(JsonClient client, LabConfig config) {
+        Set<String> names = ConcurrentHashMap.newKeySet();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Stream.<NodeConfig>concat(config.agents().stream(), config.listWitnesses().stream())
+                    .forEach(node -> executor.execute(() -> {
+                        if (NodeMonitor.isReachable(client, node, PROBE_TIMEOUT)) {
+                            names.add(node.name());
+                        }
+                    }));
+        }
+        return names;
+    }
+}
