@@ -10,12 +10,13 @@
 **Derived ids.** Cells reuse workflow ids, so they run equal steps independently. If every logical id has one pair of ids in all cells and on different hosts, the run is `blocked` as `execution-id-reused`
 (`ExecutionIdTest.shouldBlockIdsThatAreEqualInEveryCell`). That also blocks an id with a run number that never advances in the run; the contract asks for a random one.
 
-**Ids derived from the step token.** Tokens differed between deployments, so a real `at-most-once` engine with such ids passed. Any other guarantee runs a gated step twice after a crash, which shows them.
-Under `at-most-once`, step 0 now has one token in every deployment. Equal ids in all of its runs give `execution-id-reused`, unless they can be a host's counter, which repeats under other tokens too. The same engine is now `blocked`.
-Searching the id for the token was rejected: it misses a hash, and blocks a token with a random suffix. The gateway cannot refuse that one token as another deployment's, so shared state shows at step 1.
-An id that also contains the host, or whose `deliveryId` is random, is not found this way. A repeat on another host then shows as one.
+**Open.** Step tokens differ between cells, so ids derived from the token still hide the repeats of ungated steps, unless a gated step runs twice. A `takeoverTimeout`
+that is declared too low lets shorter faults explain a repeat, but an engine that repeats then behaves exactly like one with that lease.
 
-**Inherent.** A `takeoverTimeout` that is declared too low lets shorter faults explain a repeat, but an engine that repeats then behaves exactly like one with that lease.
+**Withdrawn.** Only an `at-most-once` engine never runs a gated step twice. For those, step 0 was given one token in every deployment, and equal ids under it gave `execution-id-reused`. A real engine with token-derived ids went from `pass` to `blocked`,
+and the correct variant still passed. But the gateway promises to refuse another deployment's token, so the change was undone. While each token runs once, a hash of it cannot be told from a random id.
 
-**Tests.** `WithholdAckTest`, `ManifestContradictionTest`, `ExecutionIdTest.shouldBlockIdsThatAreDerivedFromTheStepTokenButNotAHostsCounter`, `StepTokensTest` and `GatewayCellTest`.
+Two options were not tried. One token for two workflows of a deployment can break a correct engine that uses it as a unique key. Searching the id for the token misses a hash, and needs the token in the evidence.
+
+**Tests.** `WithholdAckTest`, `ManifestContradictionTest`, with `knownIssueExecutionIdDerivedFromTheStepHidesAnUngatedRepeat`.
 **Cost:** an engine that never reads its ack and keeps the connection open makes these experiments last for `recoveryDeadline`.

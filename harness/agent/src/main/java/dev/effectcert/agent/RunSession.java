@@ -24,7 +24,6 @@ import dev.effectcert.gateway.HttpGateway;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.engine.DiskProbe;
 import dev.effectcert.supervisor.engine.EngineStartException;
@@ -88,7 +87,7 @@ final class RunSession implements AutoCloseable {
                 run,
                 assignment.agentIndex(),
                 Path.of(assignment.buildDirectory()),
-                new StepTokens(assignment.tokenKey(), run.manifest().guarantee() == Guarantee.AT_MOST_ONCE),
+                new StepTokens(assignment.tokenKey()),
                 assignment.agents());
         Plan plan = run.createPlan();
         String scheduleDigest = plan.computeScheduleDigest();

@@ -158,7 +158,7 @@ final class RequestRouter {
         if (target == null) {
             throw new InvalidRequestException("stepToken was not issued in this run");
         }
-        if (target.cell() != principal.tenant().getCell() && !stepTokens.isShared(target.step())) {
+        if (target.cell() != principal.tenant().getCell()) {
             throw new InvalidRequestException(
                     "stepToken was issued to another deployment of this run, so the deployments share state; "
                             + "keep all state in the manifest's services and in "

@@ -30,19 +30,8 @@ public final class StepTokens {
     @SuppressWarnings("ThreadLocalUsage") // As above.
     private final ThreadLocal<Cipher> decryptor;
 
-    private final boolean hasSharedStep;
-
     /** Takes a {@code key} from {@link #generateKey}. */
     public StepTokens(String key) {
-        this(key, /* hasSharedStep= */ false);
-    }
-
-    /**
-     * With {@code hasSharedStep}, step 0 has one token in every deployment. An engine that never runs a step twice then
-     * still runs that token twice, which shows whether it derives its ids from the token.
-     */
-    public StepTokens(String key, boolean hasSharedStep) {
-        this.hasSharedStep = hasSharedStep;
         SecretKeySpec secret = new SecretKeySpec(Base64.getUrlDecoder().decode(key), "AES");
         encryptor = ThreadLocal.withInitial(() -> createCipher(Cipher.ENCRYPT_MODE, secret));
         decryptor = ThreadLocal.withInitial(() -> createCipher(Cipher.DECRYPT_MODE, secret));
@@ -61,17 +50,9 @@ public final class StepTokens {
     }
 
     public String mintCellToken(int cell, int step) {
-        int deployment = isShared(step) ? Tenant.MAIN_DEPLOYMENT : cell;
-        byte[] block = ByteBuffer.allocate(BLOCK_BYTES)
-                .putInt(step)
-                .putInt(deployment + 1)
-                .array();
+        byte[] block =
+                ByteBuffer.allocate(BLOCK_BYTES).putInt(step).putInt(cell + 1).array();
         return HEX.formatHex(transformBlock(encryptor.get(), block));
-    }
-
-    /** Returns whether every deployment has the same token for {@code step}. */
-    boolean isShared(int step) {
-        return hasSharedStep && step == 0;
     }
 
     /** Returns null for a token that this run did not mint. */

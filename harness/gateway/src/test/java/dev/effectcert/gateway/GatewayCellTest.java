@@ -47,15 +47,6 @@ class GatewayCellTest extends GatewayFixture {
         assertThat(gateway.getCounters().deliveredStepCount()).isZero();
     }
 
-    @Test
-    void shouldRecordTheSharedStepInTheDeploymentOfItsSender() throws IOException {
-        String request = formatCellAttempt(0, 0).replace(stepTokens.mintCellToken(0, 7), stepTokens.mintToken(0));
-
-        assertThat(openClient().sendRequest(request)).startsWith("HTTP/1.1 204");
-        assertThat(listCellEvents()).singleElement().isInstanceOf(Attempt.class);
-        assertThat(listEvents(Attempt.class)).isEmpty();
-    }
-
     @ParameterizedTest
     @CsvSource({"1", "-1"})
     void shouldRefuseStepOfAnotherDeployment(int tokenCell) throws IOException {

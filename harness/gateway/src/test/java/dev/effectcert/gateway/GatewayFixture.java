@@ -45,7 +45,7 @@ abstract class GatewayFixture {
     static final Sender HOST = new Sender(3, 2);
     static final String ACK = "HTTP/1.1 204";
 
-    final StepTokens stepTokens = new StepTokens(StepTokens.generateKey(), /* hasSharedStep= */ true);
+    final StepTokens stepTokens = new StepTokens(StepTokens.generateKey());
     final List<MemoryWriter> writers = new CopyOnWriteArrayList<>();
     private final List<RawClient> clients = new ArrayList<>();
     Plan plan;

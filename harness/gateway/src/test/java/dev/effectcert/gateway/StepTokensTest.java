@@ -6,7 +6,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.CharRange;
 import net.jqwik.api.constraints.IntRange;
-import org.junit.jupiter.api.Test;
 
 class StepTokensTest {
     private final StepTokens tokens = new StepTokens("AAAAAAAAAAAAAAAAAAAAAA");
@@ -34,14 +33,5 @@ class StepTokensTest {
         token.setCharAt(index, replacement);
 
         assertThat(tokens.resolveToken(token.toString())).isEqualTo(expectedTarget);
-    }
-
-    @Test
-    void shouldShareOnlyTheTokenOfStep0AndOnlyOnRequest() {
-        StepTokens sharing = new StepTokens(StepTokens.generateKey(), /* hasSharedStep= */ true);
-
-        assertThat(sharing.mintCellToken(3, 0)).isEqualTo(sharing.mintToken(0));
-        assertThat(sharing.mintCellToken(3, 1)).isNotEqualTo(sharing.mintToken(1));
-        assertThat(tokens.mintCellToken(3, 0)).isNotEqualTo(tokens.mintToken(0));
     }
 }

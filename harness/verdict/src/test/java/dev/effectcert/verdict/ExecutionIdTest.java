@@ -15,7 +15,6 @@ import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -120,22 +119,5 @@ class ExecutionIdTest {
 
         assertThat(history.judgeReasons().containsValue(Reason.EXECUTION_ID_REUSED))
                 .isEqualTo(isBlocked);
-    }
-
-    /** Step 0 has one token in both deployments, and step 1 has two. */
-    @ParameterizedTest
-    @CsvSource({"first, fresh, 0, true", "fresh, fresh, 0, false", "first, first, 0, false", "first, first, 1, true"})
-    void shouldBlockIdsThatAreDerivedFromTheStepTokenButNotAHostsCounter(
-            String sharedStepId, String otherStepId, int hostOffset, boolean isBlocked) {
-        History history = History.create(Guarantee.AT_MOST_ONCE);
-        PassingRun run = new PassingRun(history);
-        Sender sender = new Sender(history.plan.getWorkflowOfStep(0).host() ^ 1 ^ hostOffset, 1);
-        history.addEvents(
-                0,
-                0,
-                new InCell(0, run.createAttempt(0, sender, sharedStepId)),
-                new InCell(0, run.createAttempt(1, sender, otherStepId)));
-
-        assertThat(history.judgeReasons().containsValue(EXECUTION_ID_REUSED)).isEqualTo(isBlocked);
     }
 }

@@ -17,6 +17,8 @@ import static dev.effectcert.verdict.Requirement.BOUNDED_REDELIVERY;
 import static dev.effectcert.verdict.Requirement.CRASH_RECOVERY;
 import static dev.effectcert.verdict.Requirement.DELIVERY_WORKS;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.plan.Fault;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,18 @@ class ManifestContradictionTest {
         MistakeScripts.withholdAck(false).assertReasons(BOUNDED_REDELIVERY);
         MistakeScripts.withholdAck(true).sendEffect(A, "first", 1100).assertReasons(BOUNDED_REDELIVERY);
         MistakeScripts.withholdAck(true).completeWorkflow(1100).assertReasons(BOUNDED_REDELIVERY);
+    }
+
+    /** The id of a first run can legitimately be the logical id with a run number, which looks the same. */
+    @Test
+    void knownIssueExecutionIdDerivedFromTheStepHidesAnUngatedRepeat() {
+        var script = History.create(AT_MOST_ONCE).scriptLoadStep().sendEffect(A, "run-of-step", 10, 20);
+
+        assertThatThrownBy(() -> assertThat(script.history.judgeRun().outcome())
+                        .as("a second run under the first one's ids")
+                        .isNotEqualTo(Outcome.PASS))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("a second run under the first one's ids");
     }
 
     @Test

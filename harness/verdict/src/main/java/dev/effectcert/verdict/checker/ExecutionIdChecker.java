@@ -6,14 +6,12 @@ import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
-import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.text.Messages;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,14 +23,9 @@ import java.util.function.Consumer;
 final class ExecutionIdChecker implements Checker {
     private record FirstUse(int step, RecordId record) {}
 
-    private record CellAttempt(int cell, Attempt attempt, RecordId record) {}
-
     private final RunHistory history;
     /** Holds gated and control steps only, so that it does not grow with the load. */
     private final Map<String, FirstUse> firstUses = new HashMap<>();
-
-    /** Those of step 0 of the main deployment. */
-    private List<Recorded<Attempt>> firstStepAttempts = List.of();
 
     ExecutionIdChecker(RunHistory history) {
         this.history = history;
@@ -40,26 +33,9 @@ final class ExecutionIdChecker implements Checker {
 
     @Override
     public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
-        if (step.getStep() == 0) {
-            firstStepAttempts = step.getAttempts();
-        }
         findSecondRun(step)
                 .or(() -> findLogicalIdUse(step))
                 .or(() -> findOtherStep(step))
-                .ifPresent(findings);
-    }
-
-    @Override
-    public void checkRun(Consumer<Finding> findings) {
-        List<CellAttempt> attempts = new ArrayList<>();
-        for (Recorded<InCell> envelope : history.log().listEvents(InCell.class)) {
-            if (envelope.event() instanceof InCell(int cell, Attempt attempt)
-                    && attempt.sender().isEngineHost()) {
-                attempts.add(new CellAttempt(cell, attempt, envelope.id()));
-            }
-        }
-        findLogicalIdDerivation(attempts)
-                .or(() -> findTokenDerivation(attempts))
                 .ifPresent(findings);
     }
 
@@ -67,66 +43,37 @@ final class ExecutionIdChecker implements Checker {
      * Cells reuse workflow ids, so they run the same step independently even if the engine never repeats one. Equal ids
      * in all of those runs, whichever host made them, are a function of the step.
      */
-    private static Optional<Finding> findLogicalIdDerivation(List<CellAttempt> attempts) {
-        Map<String, CellAttempt> firstAttempts = new HashMap<>();
+    @Override
+    public void checkRun(Consumer<Finding> findings) {
+        Map<String, Recorded<InCell>> firstAttempts = new HashMap<>();
         Optional<Finding> finding = Optional.empty();
-        for (CellAttempt later : attempts) {
-            Attempt attempt = later.attempt();
-            CellAttempt first = firstAttempts.computeIfAbsent(attempt.logicalId(), _ -> later);
-            if (!haveEqualIds(first.attempt(), attempt)) {
-                return Optional.empty();
+        for (Recorded<InCell> envelope : history.log().listEvents(InCell.class)) {
+            if (!(envelope.event().event() instanceof Attempt attempt)
+                    || !attempt.sender().isEngineHost()) {
+                continue;
             }
-            if (finding.isEmpty() && first.cell() != later.cell() && !haveEqualHosts(first.attempt(), attempt)) {
+            Recorded<InCell> first = firstAttempts.computeIfAbsent(attempt.logicalId(), _ -> envelope);
+            Attempt firstAttempt = (Attempt) first.event().event();
+            if (!firstAttempt.executionId().equals(attempt.executionId())
+                    || !firstAttempt.deliveryId().equals(attempt.deliveryId())) {
+                return;
+            }
+            if (finding.isEmpty()
+                    && first.event().cell() != envelope.event().cell()
+                    && firstAttempt.sender().host() != attempt.sender().host()) {
                 finding = Optional.of(new Finding(
                         Reason.EXECUTION_ID_REUSED,
                         null,
                         "Cells %s and %s ran the logicalId %s under the same executionId %s, and no logicalId had two, so the id is derived from the step."
                                 .formatted(
-                                        first.cell(),
-                                        later.cell(),
+                                        first.event().cell(),
+                                        envelope.event().cell(),
                                         Messages.quoteId(attempt.logicalId()),
                                         Messages.quoteId(attempt.executionId())),
-                        List.of(first.record(), later.record())));
+                        List.of(first.id(), envelope.id())));
             }
         }
-        return finding;
-    }
-
-    /** Under at-most-once, step 0 has one token in every deployment. Any other engine runs a gated step twice. */
-    private Optional<Finding> findTokenDerivation(List<CellAttempt> attempts) {
-        if (history.run().manifest().guarantee() != Guarantee.AT_MOST_ONCE || firstStepAttempts.isEmpty()) {
-            return Optional.empty();
-        }
-        Recorded<Attempt> first = firstStepAttempts.getFirst();
-        List<CellAttempt> reruns =
-                attempts.stream().filter(other -> other.attempt().step() == 0).toList();
-        if (!reruns.stream().allMatch(rerun -> haveEqualIds(first.event(), rerun.attempt()))) {
-            return Optional.empty();
-        }
-        // A host's counter also starts alike in each deployment, but it repeats its ids under other tokens too.
-        boolean mayBeCounter = attempts.stream()
-                .map(CellAttempt::attempt)
-                .anyMatch(other -> other.step() != 0 && firstUses.containsKey(other.executionId()));
-        return reruns.stream()
-                .filter(rerun -> !mayBeCounter || !haveEqualHosts(first.event(), rerun.attempt()))
-                .findFirst()
-                .map(rerun -> new Finding(
-                        Reason.EXECUTION_ID_REUSED,
-                        null,
-                        "The main deployment and cell %s ran one stepToken under the same executionId %s, so the id is derived from the step."
-                                .formatted(
-                                        rerun.cell(),
-                                        Messages.quoteId(first.event().executionId())),
-                        List.of(first.id(), rerun.record())));
-    }
-
-    private static boolean haveEqualIds(Attempt first, Attempt second) {
-        return first.executionId().equals(second.executionId())
-                && first.deliveryId().equals(second.deliveryId());
-    }
-
-    private static boolean haveEqualHosts(Attempt first, Attempt second) {
-        return first.sender().host() == second.sender().host();
+        finding.ifPresent(findings);
     }
 
     /** Attempts cannot show this, because any host may resend a stored delivery. */
