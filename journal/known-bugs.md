@@ -6,7 +6,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 
 | Rows | State | Tests | Journal |
 |---|---|---|---|
-| N1, N2, L6 | No longer a pass. A wait gives `blocked`, also for a correct engine that claims ahead. The branch case is inherent: an engine may record branches at their join | `StepTriggerTest`, and its `knownIssue*` | [loss-before-wait-ended](bug-loss-before-wait-ended.md) |
+| N1, N2, L6 | No longer a pass. A wait gives `blocked`, also for a correct engine that claims ahead. A failure is impossible: N1 has a correct twin with the same records. N2 has no twin of its own. The branch case is inherent: an engine may record branches at their join | `TwinTest`, `StepTriggerTest`, and its `knownIssue*` | [loss-before-wait-ended](bug-loss-before-wait-ended.md) |
 | N3 | Fixed | `DeliveryFailuresTest` | [abandonment-after-missing-acks](bug-abandonment-after-missing-acks.md) |
 | N4 | Fixed | `RegistryRestoreTest`, `LabRollbackTest` | [restored-registry-erases-newer-disk](bug-restored-registry-erases-newer-disk.md) |
 | N5 | Fixed | `StoresTest`, `CoordinatorTakeoverTest` | [cancelled-run-passes](bug-cancelled-run-passes.md) |
@@ -17,7 +17,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | N10 | Fixed | `RegistryFaultTest`, `LeaderLagTest` | [slow-registry-leader](bug-slow-registry-leader.md) |
 | N11 | Fixed | `HeapEstimateTest`, `RunWorkerTest` | [one-run-stops-the-lab](bug-one-run-stops-the-lab.md) |
 | N12 | Fixed | `WitnessStateTest` | [safe-to-stop-signals](bug-safe-to-stop-signals.md) |
-| N13 | Fixed, but open after the drain deadline, when no run can pass | `CellAgentFaultTest`, `PhaseDriverTest.knownIssue*` | [cell-agent-failure-aborts-run](bug-cell-agent-failure-aborts-run.md) |
+| N13 | Fixed. After the drain deadline a `fail` stands, and a run that would be `blocked` is `runner_blocked` | `CellAgentFaultTest`, `PhaseDriverTest` | [cell-agent-failure-aborts-run](bug-cell-agent-failure-aborts-run.md) |
 | N14 | Fixed | `ServeHostTest` | [python-sdk-delete](bug-python-sdk-delete.md) |
 | N15 | Fixed | `NodeMonitorTest` | [cell-agent-max-runs](bug-cell-agent-max-runs.md) |
 | N16 | Fixed | `ArchiveExtractorTest` | [zip-method-unanswered](bug-zip-method-unanswered.md) |
@@ -42,25 +42,25 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | L17 | Fixed | The variant `effectively-once-stale-start-time` | [slow-recovered-step](bug-slow-recovered-step.md) |
 | J1, D1 | Inherent: with a skew of a whole lease, unmodified db-scheduler leaves the same records | `ActionsTest.knownIssue*` | [host-clock-leases](bug-host-clock-leases.md) |
 | J2, D2 | Fixed | The variant `rerun-after-close` | [dropped-ack](bug-dropped-ack.md) |
-| J3, J24, D4 | Four classes are fixed. The rest is open, and mostly inherent | `LeaseSimulationTest.knownIssue*` | [violations-beside-a-fault](bug-violations-beside-a-fault.md) |
-| J4, D3 | It needs a fresh blind set. On an early commit of 0.4.0 and seed 1, 41 engines of the two sets ran: all 31 broken ones failed, 9 correct ones passed, and `correct-at-most-once` was blocked (J37) |  |  |
-| J5, D5, J20, J23 | A submission at start-up is staged, but DBOS's adapter cannot reach its defect (argued, not rerun). An untested drain passes as a crash-only engine does. The contract permits skipped ticks |  | [outside-the-contract](bug-outside-the-contract.md) |
-| J6, D6, D38 | Partly fixed. An unjustified repeat on a dropped agent is still `runner_blocked` unless it recurs | `DroppedAgentTest` | [repeat-on-cell-agent](bug-repeat-on-cell-agent.md) |
+| J3, J24, D4 | Four classes are fixed. Of the 203 histories that still pass, 69 have a correct twin with the same records. No class of the other 134 was found that the records separate; about 20 were read | `TwinTest`, `LeaseSimulationTest.knownIssue*` | [violations-beside-a-fault](bug-violations-beside-a-fault.md) |
+| J4, D3 | It needs a fresh blind set. On an early commit of 0.4.0 and seed 1, 41 engines of the two sets ran: all 31 broken ones failed, 9 correct ones passed, and `correct-at-most-once` was blocked (J37). On 83f07fce, the other 28 broken ones but `host-clock-leases` failed, and one more correct one passed |  |  |
+| J5, D5, J20, J23 | DBOS's bug was forced, and repeated no step. An untested drain is inherent: twins were run. The contract permits skipped ticks | `ExperimentJudgeTest.knownIssue*` | [outside-the-contract](bug-outside-the-contract.md) |
+| J6, D6, D38 | Partly fixed. A repeat on a dropped agent fails if its records rule out every excuse. One just before the agent's loss has a correct twin, and stays `runner_blocked` | `DroppedAgentTest` | [repeat-on-cell-agent](bug-repeat-on-cell-agent.md) |
 | J7, D29 | Fixed by a longer sequence; shown in one filtered run |  | [undetermined-repeats](bug-undetermined-repeats.md) |
-| J8, D36 | Open: one seed gave 1,213 and 1,229 required experiments |  | [cost-of-fixes](cost-of-fixes.md) |
+| J8, D36 | Fixed for the harness's own timing. An engine's randomness still varies a trace | `PointExtractorTest`, `TracedRunsTest` | [heartbeat-in-a-wait](bug-heartbeat-in-a-wait.md) |
 | J9, D23 | Fixed | `TunnelDelayTest` | [tunnel-delay-unrecorded](bug-tunnel-delay-unrecorded.md) |
 | J10, D32, D39 | The README is corrected. The adapters have not run all of `thorough` under rules 4 |  |  |
 | J11, J60, D22, D62 | Fixed | `LeaseSimulationTest` | [simulator-command](bug-simulator-command.md) |
 | J12, J25, J33, D27, D30 | Argued to be inherent |  | [undetermined-repeats](bug-undetermined-repeats.md) |
-| J13 | Partly fixed | `ClaimBoundTest`, and its `knownIssue*` | [queue-time-as-step-timeout](bug-queue-time-as-step-timeout.md) |
-| J14, D17 | Fixed for an engine that runs a workflow on one host. Open for shared queues | `MissingEffectClassifierTest.knownIssue*` | [any-host-excuses-abandonment](bug-any-host-excuses-abandonment.md) |
+| J13 | Partly fixed. The rest is inherent: it has a correct twin with the same records | `TwinTest`, `ClaimBoundTest`, and its `knownIssue*` | [queue-time-as-step-timeout](bug-queue-time-as-step-timeout.md) |
+| J14, D17 | Fixed for an engine that runs a workflow on one host. Inherent for shared queues: a correct twin has the same records | `TwinTest`, `MissingEffectClassifierTest.knownIssue*` | [any-host-excuses-abandonment](bug-any-host-excuses-abandonment.md) |
 | J15, D7, D8, J16, J17 | Fixed, except for the first race and requests of equal size. D8 is argued to be inherent. J17 is reduced: `quick` has each order twice | `RacesTest`, and its `knownIssue*` | [proven-race-misses-defect](bug-proven-race-misses-defect.md) |
-| J18, D16 | Fixed, except for ids that are derived from the step token | `ManifestContradictionTest`, and its `knownIssue*` | [ack-timeout-untested](bug-ack-timeout-untested.md) |
-| J19, D13 | Fixed for TCP. Open for Unix sockets, and for connections that are rare or end with a reset | `ProxyBypassTest`, `SocketTableTest.knownIssue*` | [short-proxy-bypass](bug-short-proxy-bypass.md) |
+| J18, D16 | Fixed, except for ids that are derived from the step token. A fix for those broke another promise, and was undone | `ManifestContradictionTest`, and its `knownIssue*` | [ack-timeout-untested](bug-ack-timeout-untested.md) |
+| J19, D13 | Fixed, except for connections that are both short and rare | `ProxyBypassTest`, `SocketTableTest.knownIssue*` | [short-proxy-bypass](bug-short-proxy-bypass.md) |
 | J21 | Fixed; not measured at full size | `ServiceCrashTest` | [service-crash-with-stored-workflows](bug-service-crash-with-stored-workflows.md) |
-| J22, D9 to D12, D14 | Own keys and most sequences are required, and TLS is staged. Open: D10, D12, D14 and J22 | `EnumeratorTest.knownIssue*` | [optional-faults](bug-optional-faults.md) |
+| J22, D9 to D12, D14 | Own keys and most sequences are required, and TLS is staged. D12 is fixed for certification and replay, and D14 in part. Open: D10 and J22 | `EnumeratorTest.knownIssue*` | [optional-faults](bug-optional-faults.md) |
 | J28, D53 | Not reproduced; two unbounded waits were removed | `SharedJudgeTest` | [deposed-coordinator-waits-for-workers](bug-deposed-coordinator-waits-for-workers.md) |
-| J29, J49 | A stuck candidate is fixed. J29 is open: at a load average above 200, one case of `RegistryFaultTest` timed out again | `RegistryFaultTest` | [registry-under-starvation](bug-registry-under-starvation.md) |
+| J29, J49 | A stuck candidate is fixed. J29 is open: at a load average above 200, one case of `RegistryFaultTest` timed out again. Its members took 30 s to start, and no election was stuck | `RegistryFaultTest` | [registry-under-starvation](bug-registry-under-starvation.md) |
 | J30, D37 | Fixed, unless the signer's disk is restored too | `LabRollbackTest`, `RollbackDetectorTest.knownIssue*` | [second-verdict-after-restore](bug-second-verdict-after-restore.md) |
 | J31 | Fixed | `ArchiveStoreTest` | [archive-deletion-and-repair](bug-archive-deletion-and-repair.md) |
 | J32, D34 | Fixed | `GatewaySealTest`, `SealProtocolTest` | [attempt-between-confirmation-and-commit](bug-attempt-between-confirmation-and-commit.md) |
@@ -70,13 +70,13 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J43 | Fixed for a parent that forwards the signal within 50 ms | `TerminationTest` | [second-sigterm](bug-second-sigterm.md) |
 | D40 | The README states the method; not measured again |  |  |
 | D43 | Deliberate, and stated again beside P1 |  |  |
-| D45, J53, D25 | A build that exhausts an agent is stopped alone. Open, without a test: one allocation of the whole disk, memory files, disk bandwidth | `SandboxTest` | [deleted-files-uncounted](bug-deleted-files-uncounted.md), [build-exhausts-agent](bug-build-exhausts-agent.md) |
+| D45, J53, D25 | A build that exhausts an agent is stopped alone. Open: a very fast allocation of the whole disk, a loop before readiness and, without a test, memory files and disk bandwidth | `SandboxTest` | [deleted-files-uncounted](bug-deleted-files-uncounted.md), [build-exhausts-agent](bug-build-exhausts-agent.md) |
 | D56 | `current` before the scrub is fixed. A second lost disk is inherent | `ReplicaScenarioTest` | [safe-to-stop-signals](bug-safe-to-stop-signals.md) |
 | D68 | Fixed, except the cap of 3 cells | `CoordinatorTakeoverTest` |  |
 | D70 | Fixed | `CommandSenderTest` | [slow-registry-leader](bug-slow-registry-leader.md) |
-| D42, J46, D41 | A matter of speed. The full-size trials were not repeated |  |  |
+| D42, J46, D41 | A matter of speed |  | [full-size-trials](full-size-trials.md) |
 | D55, D74 to D78 | Inherent, and documented: the harness cannot see what is not sent to it, or keep what every copy has lost |  |  |
-| J26, J40 | No wrong block in about 20 small runs; full size was not tried. On 32 cores, [hundreds of attempts](cost-of-fixes.md) are still discarded |  |  |
+| J26, J40 | No wrong block in about 20 small runs and two at full size. Of 223 discarded attempts there, one stall caused 155, which all landed next time |  | [cost-of-fixes](cost-of-fixes.md) |
 | J34, J38 | Not reproduced |  | [examined-verdict-leads](examined-verdict-leads.md) |
 | J36 | Refuted for a renewal interval of up to half the lease |  | [examined-verdict-leads](examined-verdict-leads.md) |
 | J41, J47, D15, D31, D33 | No wrong verdict, or inherent, by reading |  | [examined-verdict-leads](examined-verdict-leads.md) |
@@ -86,13 +86,14 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J51 | No loss when fsync failed on real witnesses, in one trial. Power loss is only simulated |  | [failing-fsync](failing-fsync.md) |
 | J52, D54 | Growth that breaks no promise, by reading. No new soak |  |  |
 | J54, J56 | Fixed | See the journal | [daemon-metadata-address](bug-daemon-metadata-address.md), [daemon-outlives-run](bug-daemon-outlives-run.md) |
-| J55, D50 | Open, without a test. Neither crosses teams, and the lab stores nothing of a refused upload |  |  |
+| J55 | Fixed | `LabPageTest` | [credential-files-uploaded](bug-credential-files-uploaded.md) |
+| D50 | Open, and no fix was tried. It does not cross teams | `knownIssueCellReadsTheFilesOfAnotherCell` | [build-exhausts-agent](bug-build-exhausts-agent.md) |
 | J57, J58, J59 | J57 is gone, by reading. The cause of J58 was measured and removed. J59 was not reproduced |  | [flaky-system-tests](bug-flaky-system-tests.md) |
 | D18 | Fixed for a process that never named the workflow; the rest is inherent | See the journal | [outbox-credits-any-crash](bug-outbox-credits-any-crash.md) |
 | D19, D20, D35, D46, D52 | Deliberate limits that the promises state, by reading |  |  |
 | D26 | Not reproduced in one starved run, and not ruled out |  | [starved-run-blocked](bug-starved-run-blocked.md) |
 | D44 | The shared keyring is fixed. There is still no general filter of system calls | See the journal | [shared-keyring](bug-shared-keyring.md) |
-| D47, D48 | Fixed, except for `-p VALUE` and for results that earlier versions signed | `ManifestSecretsTest` | [published-secrets](bug-published-secrets.md), [credential-files-uploaded](bug-credential-files-uploaded.md) |
+| D47, D48 | Fixed, except for a positional password and for results that earlier versions signed | `ManifestSecretsTest` | [published-secrets](bug-published-secrets.md), [credential-files-uploaded](bug-credential-files-uploaded.md) |
 | D49 | Inherent: a directory that was signed again equals that of a local run | `knownIssueUnauthenticatedSignerExitsWith0` |  |
 | D59, D63, D65, D66, D71, D72 | Nothing to restore, by reading |  | [test-review](test-review.md) |
 | D61, D67, D69 | Strictness is restored. The variant matrix keeps `--fail-fast` |  | [test-review](test-review.md) |
@@ -100,20 +101,14 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 
 ## Leads from the tests of 0.4.0
 
-None has been examined further.
+None has been examined further. Most come from reading.
 
-- An engine on advisory locks with no fence at all was only `blocked` under `quick`, in one run.
-- A coordinator that is cut off only from the agents may keep its lease and abort every run.
-- A submission or cancellation is acknowledged up to 200 ms before its receipts are written.
-- A pause of the coordinator during a poll may drop healthy agents that hold only cells.
-- Stopping the hosts at the drain deadline can record a stall, which may turn `runner_blocked` into `blocked`.
-- In a lab, endless redelivery or retries during a stall may exceed the limits of `isolation`.
-- A local run can reserve the port of a daemon that is restarting on the same machine.
-- A run that an upgrade aborts is not rerun on its last attempt. Accepting a lost purge serves that run's logs again.
-- `InvalidRequest.bodyPrefix`, and a password that is only in `readinessCommand`, may escape redaction.
-- A held reply to any peer, or the idle close of a pooled connection that carried a claim, may excuse a repeat.
-- In two of five tries on a shared machine, a lab was not healthy within 120 s after a shard was added. A port collision is possible.
-- The last close of a stream that keeps being reopened may count as a proven loss.
-- `shouldNumberOperationsAlikeAfterAnyNumberOfPollsOutsideAGate` asserts less than the test that it replaced, and more sequences of three faults are optional than need be.
-- `compare` omits a requirement that the older verdict lacks.
+- One lost-reply fault discards replies for the settle time but excuses one repeat, so an engine that reruns a body at once after each cut transaction might fail wrongly.
+- A slow store behind a claim link has no record, so a session that the host closes because of it might fail a correct engine.
+- A correct worker that only received its workflow from a stopped peer is blocked.
+- An agent that holds only cells and stalls together with the coordinator, or during a takeover, may return undropped and block the run.
+- An active coordinator whose API port alone is unreachable probably keeps its lease.
+- `StreamReader` stays on a slow replica that still responds. With a silent witness, a standby's `/metrics` may take 10 s, and `lab recover` may report no loss.
+- `GET /rollback` once listed a run with a defective stream as lost evidence, although it downloads.
+- `.started` marks are not copied again to an erased disk. A node binds to whatever its name resolves to, which can be 127.0.1.1.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.
