@@ -15,8 +15,12 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.SocketAddress;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -33,6 +37,7 @@ public final class JsonClient implements AutoCloseable {
     private final Context eventLoop;
     private final Credentials credentials;
     private final HttpClientAgent client;
+    private final Map<Address, SocketAddress> serversByAddress = new ConcurrentHashMap<>();
 
     private record Response(int status, Buffer body) {
         <R> R decodeBody(Class<R> type) {
@@ -114,7 +119,9 @@ public final class JsonClient implements AutoCloseable {
                             timeoutMs,
                             _ -> result.tryFail(new TimeoutException("timeout of " + timeoutMs + " ms exceeded")));
             result.future().onComplete(_ -> eventLoop.owner().cancelTimer(timerId));
-            Future.succeededFuture(options)
+            result.future().onFailure(_ -> serversByAddress.remove(address));
+            resolveServer(address)
+                    .map(options::setServer)
                     .compose(this::createRequest)
                     .compose(request -> {
                         request.exceptionHandler(_ -> {});
@@ -144,6 +151,18 @@ public final class JsonClient implements AutoCloseable {
         // A deposed coordinator closes its clients before it becomes a standby, so this wait must end.
         VertxRuntime.awaitResult(
                 client.close().timeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).otherwiseEmpty());
+    }
+
+    /** Looks a name up again after each failed call. Vert.x would keep its IP address for as long as it is called. */
+    private Future<SocketAddress> resolveServer(Address address) {
+        SocketAddress cached = serversByAddress.get(address);
+        return cached != null
+                ? Future.succeededFuture(cached)
+                : ((VertxInternal) eventLoop.owner())
+                        .nameResolver()
+                        .resolve(address.host())
+                        .map(ip -> SocketAddress.inetSocketAddress(address.port(), ip.getHostAddress()))
+                        .onSuccess(server -> serversByAddress.put(address, server));
     }
 
     private Future<HttpClientRequest> createRequest(RequestOptions options) {

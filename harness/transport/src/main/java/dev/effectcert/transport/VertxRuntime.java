@@ -3,11 +3,13 @@ package dev.effectcert.transport;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.dns.AddressResolverOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 
 /** Creates Vert.x instances, and bridges their futures to blocking code. */
 public final class VertxRuntime {
@@ -36,6 +38,11 @@ public final class VertxRuntime {
                 .setUseDaemonThread(true)
                 .setEventLoopPoolSize(
                         Math.min(maxEventLoopCount, Runtime.getRuntime().availableProcessors()))
+
+                // By default /etc/hosts is read once, and a replaced machine may have another IP address.
+                .setAddressResolverOptions(new AddressResolverOptions()
+                        .setHostsRefreshPeriod(1)
+                        .setHostsRefreshPeriodUnit(TimeUnit.SECONDS))
                 .setWorkerPoolSize(4)
                 .setInternalBlockingPoolSize(4)
                 .setFileSystemOptions(new FileSystemOptions()
