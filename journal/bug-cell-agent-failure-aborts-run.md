@@ -31,6 +31,11 @@ It is now dropped after `barrierTimeout`, the length from which the judge blames
 Discarding those findings in the judge was rejected: it would need a rule for each checker, and could hide an engine's own. The test is `PhaseDriverTest.shouldDropCellAgentBeforeOutageTimeoutOnlyIfTheOutageIsItsOwn`.
 The cost is that a silence of 5 to 10 s repeats all of that agent's experiments.
 
+## A disk that hangs
+
+An independent test froze such an agent's disk for 45 s during the load. It kept answering, so it was not dropped, and its expired waits made a correct engine `runner_blocked`.
+It now fails its part of the run once a write has taken `barrierTimeout` (`CellAgentFaultTest.shouldPassWithoutAgentWhoseDiskHangs`).
+
 ## After the drain deadline
 
 No agent was dropped then, because the hosts that would repeat its experiments are stopped. Its failure aborted the run, which turned a `fail` that needs complete evidence into `runner_blocked`.

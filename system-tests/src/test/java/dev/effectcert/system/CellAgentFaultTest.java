@@ -8,8 +8,11 @@ import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -71,5 +74,34 @@ class CellAgentFaultTest {
                     .extracting(seal -> seal.stream().agent())
                     .containsExactly(0);
         }
+    }
+
+    @Test
+    void shouldPassWithoutAgentWhoseDiskHangs() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        AtomicBoolean isBlocked = new AtomicBoolean();
+        try (DaemonLab lab = new DaemonLab(directory);
+                RunExecution execution =
+                        lab.takeOverRun(lab.createRegistration(EXPERIMENT_PROFILE), output, progress -> {
+                            if (progress.stage().equals("controls") && !isBlocked.getAndSet(true)) {
+                                Uncheck.run(this::blockDiskProbe);
+                            }
+                        })) {
+            Verdict verdict = execution.executeRun().verdict();
+
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+            assertThat(Bundle.open(output.resolve("evidence")).listCompleteSeals())
+                    .extracting(seal -> seal.stream().agent())
+                    .containsExactly(0);
+        }
+    }
+
+    /** A write to a FIFO blocks until it has a reader. */
+    private void blockDiskProbe() throws IOException {
+        Process process = new ProcessBuilder(
+                        "sh", "-c", "mkfifo fifo && mv fifo \"$(find a1 -mindepth 2 -name disk-probe)\"")
+                .directory(directory.toFile())
+                .start();
+        assertThat(process.onExit().join().exitValue()).isZero();
     }
 }

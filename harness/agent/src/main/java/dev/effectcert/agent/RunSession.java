@@ -132,7 +132,8 @@ final class RunSession implements AutoCloseable {
                         ((VertxInternal) vertx).nettyEventLoopGroup().spliterator(), false)
                 .toList();
         tasks.startTask(() -> EventLoopProbe.recordStalls(eventLoops, plan.getStallThreshold(), gateway.getRecorder()));
-        tasks.startTask(() -> DiskProbe.recordStalls(runDirectory, plan.getStallThreshold(), gateway.getRecorder()));
+        tasks.startTask(() -> DiskProbe.recordStalls(
+                runDirectory, plan.getStallThreshold(), gateway.getRecorder(), this::checkDiskStall));
     }
 
     Assignment getAssignment() {
@@ -161,6 +162,17 @@ final class RunSession implements AutoCloseable {
             String message = "agent " + assignment.agentIndex() + " failed: " + cause;
             stopEngine(new HarnessFailed(message));
             failure = new Failure(Failure.Kind.HARNESS, message);
+        }
+    }
+
+    /** A stall of {@code barrierTimeout} expires the harness's own waits in the cells, so other agents must repeat those experiments. */
+    private void checkDiskStall(Duration stall) {
+        RunDescription run = assignment.run();
+        if (run.isCellAgent(assignment.agentIndex())
+                && stall.compareTo(run.profile().windows().barrierTimeout()) >= 0) {
+            // failRun interrupts the probe's own thread.
+            Thread.startVirtualThread(
+                    () -> failRun("its disk did not complete a write for " + stall.toMillis() + " ms"));
         }
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,8 +22,12 @@ public final class DiskProbe {
 
     private DiskProbe() {}
 
-    /** Probes the disk of {@code directory} until the calling thread is interrupted. */
-    public static void recordStalls(Path directory, Duration threshold, Recorder recorder) {
+    /**
+     * Probes the disk of {@code directory} until the calling thread is interrupted. {@code stallListener} receives the length of a stall
+     * each time that it is recorded.
+     */
+    public static void recordStalls(
+            Path directory, Duration threshold, Recorder recorder, Consumer<Duration> stallListener) {
         while (true) {
             // The stall can have begun as soon as the previous probe had ended.
             long startNs = recorder.getTimeNs();
@@ -34,7 +39,9 @@ public final class DiskProbe {
             // A stall is also recorded while it lasts, because the run may be sealed before it ends.
             while (isStalled) {
                 isStalled = !write.isDone();
-                recorder.recordEvent(new DiskStalled(recorder.getTimeNs() - startNs));
+                long durationNs = recorder.getTimeNs() - startNs;
+                recorder.recordEvent(new DiskStalled(durationNs));
+                stallListener.accept(Duration.ofNanos(durationNs));
                 Waits.awaitCompletion(write, threshold);
             }
         }

@@ -30,7 +30,7 @@ class DiskProbeTest implements Recorder {
                 .isZero();
 
         try (TaskScope tasks = new TaskScope(_ -> {})) {
-            tasks.startTask(() -> DiskProbe.recordStalls(directory, THRESHOLD, this));
+            tasks.startTask(() -> DiskProbe.recordStalls(directory, THRESHOLD, this, _ -> {}));
 
             long firstNs = ((DiskStalled) events.take()).durationNs();
             assertThat(firstNs).isGreaterThan(THRESHOLD.toNanos());
