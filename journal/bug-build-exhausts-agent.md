@@ -19,6 +19,9 @@
 An independent test then tried a correct engine whose hosts compute for seconds before they are ready, which looks the same. No run is now stopped for busy threads while one of its processes starts.
 So a build that loops before it is ready, as that of the last row did, is only moved to half of the processors until its `startTimeout`. With 8 ready hosts of 4 loops each, the neighbour passed.
 
+With 8 such hosts that never became ready, on two cores, the neighbour was `runner_blocked`. With nice 10 written to the `autogroup` of each of those sessions, it passed, in one run each. That is not in the agent:
+it does nothing in a control group with a CPU controller, and a correct host whose priority is not restored would become noise (`SandboxTest.knownIssueBusyThreadsKeepTheirPriority`).
+
 Rejected by reasoning: control groups need root or delegation. `RLIMIT_FSIZE` would refuse [sparse files](bug-sparse-file-limit.md). A low priority feeds itself, since a starved
 thread never gets to sleep. Counting runnable threads would also stop a correct engine under its load.
 

@@ -27,17 +27,20 @@ The first hang is now forgotten after an idle period without one. Test: `QuietTr
 
 **How it showed.** A developer made the stores of the cells hold a lock for 12 s of the quiet phase. An engine with a duplicate behind that lock passed.
 
-**Fix.** `LivenessMonitor` asks for positive evidence, in every deployment. If a host waits, it requests the status of an unknown workflow, which needs the store. If a service is silent, it sends it an empty
-connection, which a frozen process cannot close. Neither depends on the protocol, and a store that only holds long polls answers both. A probe counts only if the deployment answered it at the time of its controls.
+**Fix.** `LivenessMonitor` asks for positive evidence, in every deployment, once the window is full. It requests the status of an unknown workflow, which needs the store, and sends each service an empty
+connection, which a frozen process cannot close. Neither depends on the protocol, and a store that only holds long polls answers both. A probe counts only if the deployment has answered it before. The seal waits for the answers.
+
+The first version probed throughout the window, whenever a host waited. An independent test showed that this kept an engine with long polls from ever being idle, and hid a duplicate of its idle compaction.
+It also found two correct engines that were never quiet, because the probes had been calibrated before the first workflow: a 404 that got slow with the store's size, and a service that takes one connection at a time.
+The main deployment is now calibrated after the load.
 
 | Rejected by reasoning | Why |
 |---|---|
 | The status of a completed workflow | A host can cache it |
-| Status requests throughout the window | An engine would never be idle, which could hide a defect of idle connections |
 | Unread bytes in the service's sockets | A backend that waits for a lock leaves its client's last message unread |
 | Counting the waits of cells | An agent that holds only cells has no idle period in which to learn the long polls |
 
-**Tests.** `HungServiceTest`, with a lock and with a frozen store that no host is asking. **Cost:** two status requests and one connection for each deployment, and up to four probes in each `canaryLapse` of the quiet phase.
+**Tests.** `HungServiceTest`, with a lock and with a frozen store that no host is asking. **Cost:** two status requests for each deployment, two connections for each service, and one more poll before the seal.
 
-**Still open.** A service that answers both probes while other requests hang is seen only by the rule for waits, and so not in a cell (`QuietTrackerTest.knownIssuePartialHangOfTheServiceOfACellAccruesQuiet`).
+**Still open.** A hang that ends within the window, or that spares both probes, is seen only by the rule for waits, and so not in a cell (`QuietTrackerTest.knownIssuePartialHangOfTheServiceOfACellAccruesQuiet`).
 Such a request looks like a long poll.

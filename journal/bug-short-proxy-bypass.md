@@ -35,5 +35,8 @@ The same engine also passed with its commits on a Unix socket, or on connections
 
 **Tests.** Two more cases of `ProxyBypassTest`. Its correct engine now also has a store that polls its own Unix socket.
 
-**Open.** A short connection that is too rare to fall into a pause. If it ends with a reset it leaves no trace at all (`SocketTableTest.knownIssueResetConnectionIsNotFound`).
+An independent test then found a correct engine blocked, because a host and a service each bound the same relative name in their own directories. An address of the host's own is now ignored
+(`ContractCheckTest.shouldAcceptAHostWhoseOwnUnixSocketHasTheNameOfAServices`).
+
+**Open.** A short connection that is too rare to fall into a pause. If it ends with a reset it leaves no trace at all (`SocketTableTest.knownIssueRareShortConnectionIsNotFound`).
 Where `pidfd_getfd` is denied, which also rules out the sandbox, Unix sockets are not seen.

@@ -147,6 +147,24 @@ class ContractCheckTest {
     }
 
     @Test
+    void shouldAcceptAHostWhoseOwnUnixSocketHasTheNameOfAServices() throws Exception {
+        copyPythonExample();
+        Files.copy(
+                CommandProcess.LAUNCHER.resolveSibling("engines/python-example/engine.yaml"),
+                directory.resolve("engine.yaml"));
+        Path source = directory.resolve("engine.py");
+        Files.writeString(source, Files.readString(source).replace("if __name__", """
+                import socket, tempfile
+                os.chdir(tempfile.mkdtemp(dir=os.environ["EFFECTCERT_DATA_DIRECTORY"]))
+                listener, client = socket.create_server("control", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+                client.connect("control")
+                if __name__"""));
+
+        assertThat(runCommand(directory, "check --no-timings engine.yaml", 0).readStdout())
+                .contains("ok       links");
+    }
+
+    @Test
     void shouldNameAHostThatBypassesTheProxy() throws Exception {
         copyPythonExample();
         Files.writeString(directory.resolve("engine.yaml"), """

@@ -23,6 +23,9 @@ class HungServiceTest {
 
             def serve_json(route_request):
                 def route_after_hang(path, body):
+                    # A request during the window would end the engine's idleness, which this defect needs.
+                    if "/workflows/" in path and os.path.exists(TRIGGER_FILE) and time.time() < os.path.getmtime(TRIGGER_FILE) + 4:
+                        open(TRIGGER_FILE + "-probed", "w").close()
                     with hang_lock: pass
                     return route_request(path, body)
                 serve_original(route_after_hang)
@@ -35,7 +38,7 @@ class HungServiceTest {
                 while not os.path.exists(TRIGGER_FILE): time.sleep(0.1)
                 if sys.argv[1] == "host":
                     time.sleep(12)
-                    if last_step: deliver_effect(run_original_body(*last_step))
+                    if last_step and not os.path.exists(TRIGGER_FILE + "-probed"): deliver_effect(run_original_body(*last_step))
                 elif IS_FROZEN:
                     time.sleep(1)
                     subprocess.run(f"kill -STOP {os.getpid()}; sleep 11; kill -CONT {os.getpid()}", shell=True)
@@ -47,7 +50,7 @@ class HungServiceTest {
                 call_original = call_store
                 def call_store(*arguments, **parameters):
                     # These hosts wait for a push, so no request shows that the store is frozen.
-                    while IS_FROZEN and os.path.exists(TRIGGER_FILE): time.sleep(1)
+                    while IS_FROZEN and arguments[0] != "get_status" and os.path.exists(TRIGGER_FILE): time.sleep(1)
                     return call_original(*arguments, **parameters)
 
             if __name__""";

@@ -28,6 +28,7 @@ final class PhaseQueue {
     private CompletableFuture<?> phaseTask = CompletableFuture.completedFuture(true);
     private PhaseTimer phaseTimer = new PhaseTimer(0);
     private boolean drainDeadlinePassed;
+    private @Nullable CompletableFuture<?> livenessCheck;
 
     PhaseQueue(RunContext context, PhaseRunner runner, Experiments experiments) {
         this.context = context;
@@ -81,7 +82,7 @@ final class PhaseQueue {
                 && phaseTask.isDone()
                 && !phaseTask.isCancelled()
                 && (phase != Phase.QUIET
-                        || quiet.compareTo(context.plan().getQuietWindow()) >= 0
+                        || pollLiveness(quiet.compareTo(context.plan().getQuietWindow()) >= 0)
                         || gateway.isSealPrepared());
         long nowNs = gateway.getRecorder().getTimeNs();
         return new Progress(
@@ -109,6 +110,23 @@ final class PhaseQueue {
             context.recordEvent(new DrainDeadlinePassed());
             queueTask(() -> tasks.runInParallel(runner.listHosts(), Host::shutDownProcess));
         }
+    }
+
+    /** Returns whether a full window has ended with answered probes. An earlier probe would keep the engine from being idle. */
+    private synchronized boolean pollLiveness(boolean isWindowFull) {
+        if (drainDeadlinePassed) {
+            return isWindowFull;
+        }
+        if (livenessCheck == null && isWindowFull) {
+            livenessCheck = tasks.forkTask(runner::awaitLiveness);
+        }
+        if (livenessCheck == null || !livenessCheck.isDone()) {
+            return false;
+        }
+        if (!isWindowFull) {
+            livenessCheck = null;
+        }
+        return isWindowFull;
     }
 
     private synchronized void queuePhase(Phase next) {

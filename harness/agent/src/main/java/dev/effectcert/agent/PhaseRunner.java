@@ -26,6 +26,7 @@ import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,6 @@ final class PhaseRunner {
     private final BypassMonitor bypassMonitor;
     private volatile Optional<String> proxyBypass = Optional.empty();
     private final Experiments experiments;
-    private volatile CompletableFuture<Boolean> phaseEnd = new CompletableFuture<>();
 
     PhaseRunner(
             RunContext context,
@@ -84,8 +84,6 @@ final class PhaseRunner {
     }
 
     void runPhase(Phase phase) {
-        phaseEnd.complete(true);
-        phaseEnd = new CompletableFuture<>();
         context.recordEvent(new PhaseStarted(phase));
         switch (phase) {
             case SERVICES -> {
@@ -115,14 +113,27 @@ final class PhaseRunner {
                 load.awaitFaultsHealed();
                 faultLog.skipRemainingFaults();
                 workflows.finishWorkflows();
+                deployment.getLivenessMonitor().calibrateProbes(proxy, getProbeTimeout());
                 experiments.finishExperiments();
             }
             case QUIET -> {
                 // The gateway measures quiet from the record of this phase's start.
-                deployment.getLivenessMonitor().startProbes(phaseEnd);
-                experiments.startLivenessProbes(phaseEnd);
             }
         }
+    }
+
+    /** Blocks until every deployment has shown that it can work, and has had the time to send what a hang held back. */
+    void awaitLiveness() {
+        long startNs = System.nanoTime();
+        Stream.concat(Stream.of(deployment.getLivenessMonitor()), experiments.listLivenessMonitors().stream())
+                .map(monitor -> monitor.startProbes(getProbeTimeout()))
+                .toList()
+                .forEach(Waits::awaitResult);
+        Duration delay = Duration.ofNanos(System.nanoTime() - startNs);
+        Waits.sleepFor(
+                delay.compareTo(getProbeTimeout()) < 0
+                        ? delay
+                        : context.plan().getManifest().timings().redeliveryHorizon());
     }
 
     /** Idempotent. */
@@ -160,6 +171,10 @@ final class PhaseRunner {
                 counts.cellCount());
     }
 
+    private Duration getProbeTimeout() {
+        return context.plan().getProfile().windows().canaryLapse();
+    }
+
     private void dispatchStep(int workflow, int host) {
         Waits.runBlocking(() -> races.dispatchStep(workflow, host));
     }
@@ -181,10 +196,6 @@ final class PhaseRunner {
     }
 
     private void runControls() {
-        // The probes' connections do not pass through the proxy, so they precede the search for a bypass.
-        deployment
-                .getLivenessMonitor()
-                .calibrateProbes(proxy, context.plan().getProfile().windows().canaryLapse());
         bypassMonitor.startMonitoring(context.tasks());
         Waits.awaitResult(context.gateway().startCanaries());
         CompletableFuture<?> controlRaces = context.tasks().forkTask(this::runControlRaces);

@@ -98,8 +98,7 @@ final class QuietTracker {
             }
             case DiskStalled stall -> deductStall(stall.durationNs(), timeNs);
             case ProbeUnanswered probe
-            when isQuietPhase && !isPastDrainDeadline && !jumpedCells.contains(cell) ->
-                deductStall(probe.durationNs(), timeNs);
+            when isQuietPhase && !isPastDrainDeadline -> deductStall(probe.durationNs(), timeNs);
             case RequestsProfiled profile -> services.addProfile(profile);
             // In a cell, an experiment can leave a request without a reply for ever.
             case ServiceDelayed delay when cell == Tenant.MAIN_DEPLOYMENT -> observeWait(delay, timeNs);

@@ -36,7 +36,7 @@ class SocketTableTest {
 
     /** The kernel keeps no socket after a reset, so a direct connection that no snapshot sees open escapes the check for a bypass. */
     @Test
-    void knownIssueResetConnectionIsNotFound() throws IOException {
+    void knownIssueRareShortConnectionIsNotFound() throws IOException {
         try (ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
             Socket client = new Socket(NetUtil.LOCALHOST4, listener.getLocalPort());
             client.setSoLinger(true, 0);

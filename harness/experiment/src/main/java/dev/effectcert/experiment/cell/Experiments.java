@@ -136,9 +136,8 @@ public final class Experiments implements AutoCloseable {
         return List.copyOf(droppedAgents);
     }
 
-    /** Probes each running cell until {@code stopRequest} completes. */
-    public void startLivenessProbes(CompletableFuture<?> stopRequest) {
-        livenessMonitors.forEach(monitor -> monitor.startProbes(stopRequest));
+    public List<LivenessMonitor> listLivenessMonitors() {
+        return List.copyOf(livenessMonitors);
     }
 
     public List<Host> listHosts() {

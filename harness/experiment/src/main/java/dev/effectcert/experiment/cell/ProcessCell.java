@@ -54,6 +54,7 @@ final class ProcessCell implements Cell, AutoCloseable {
     private final Queue<EvidenceRecord> records = new ConcurrentLinkedQueue<>();
 
     private volatile CellClocks clocks;
+    private volatile boolean hasShiftableClocks;
 
     /** Starts no process. The cell owns {@code launcher} and {@code tasks}. */
     ProcessCell(int number, RunContext context, LinkProxy runProxy, EngineLauncher launcher, TaskScope tasks) {
@@ -86,6 +87,7 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     /** Must precede {@link #startProcesses}. */
     void enableClockShifts(Path library, ClockMode mode) {
+        hasShiftableClocks = true;
         clocks = new CellClocks(
                 launcher.enableClockShifts(library, mode == ClockMode.WALL_AND_MONOTONIC), getRecorder());
     }
@@ -119,9 +121,12 @@ final class ProcessCell implements Cell, AutoCloseable {
         CellControls controls = new CellControls();
         setListener(controls);
         controls.runControls(workflows, deployment, getManifest().timings(), this::finishWorkflows);
-        deployment
-                .getLivenessMonitor()
-                .calibrateProbes(proxy, plan.getProfile().windows().canaryLapse());
+        // The harness's own jump of the clocks can hang a correct engine.
+        if (!hasShiftableClocks) {
+            deployment
+                    .getLivenessMonitor()
+                    .calibrateProbes(proxy, plan.getProfile().windows().canaryLapse());
+        }
     }
 
     /** Kills the processes ahead of the seal. */

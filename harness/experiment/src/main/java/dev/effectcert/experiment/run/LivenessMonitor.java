@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Probes a deployment in the quiet phase, because an engine whose service hangs is as silent as a correct one. Traffic alone
+ * Probes a deployment after the quiet window, because an engine whose service hangs is as silent as a correct one. Traffic alone
  * cannot tell a hang from a long poll. Thread-safe.
  */
 public final class LivenessMonitor {
@@ -29,40 +29,39 @@ public final class LivenessMonitor {
 
     /** Keeps the probes that the deployment answers now. It must be under no fault. */
     public void calibrateProbes(LinkProxy proxy, Duration timeout) {
+        probes.clear();
         for (Service service : deployment.getServices()) {
             if (service.answersEmptyConnection(timeout.dividedBy(2))) {
+                // The first attempt discards the activity that precedes it.
                 probes.add(new LivenessProbe(
                         "connection to service " + service.getName(),
-                        timeout,
-                        _ -> !proxy.pollServerActivity(service.getPort()),
-                        _ -> proxy.pollServerActivity(service.getPort()) || service.answersEmptyConnection(timeout)));
+                        attemptIndex -> (proxy.pollServerActivity(service.getPort()) && attemptIndex > 0)
+                                || service.answersEmptyConnection(timeout)));
             }
         }
         List<Host> hosts = List.copyOf(deployment.getHosts());
-        if (!hosts.isEmpty() && requestStatusCode(hosts.getFirst()) != NO_RESPONSE) {
-            probes.add(createStatusProbe(hosts, timeout));
+        int expectedCode = hosts.isEmpty() ? NO_RESPONSE : requestStatusCode(hosts.getFirst());
+        if (expectedCode != NO_RESPONSE) {
+            long calibrationNs = context.gateway().getRecorder().getTimeNs();
+            probes.add(new LivenessProbe("status request", attemptIndex -> {
+                if (hosts.stream().noneMatch(host -> host.getMonitor().hasWaitedSince(calibrationNs))) {
+                    return true;
+                }
+                int code = requestStatusCode(hosts.get(attemptIndex % hosts.size()));
+                return code == HttpURLConnection.HTTP_NOT_FOUND || code == expectedCode;
+            }));
         }
     }
 
-    /** It directly follows another status request, and so measures a whole long poll if the two share a connection. */
-    private static LivenessProbe createStatusProbe(List<Host> hosts, Duration timeout) {
-        long startNs = System.nanoTime();
-        int expectedCode = requestStatusCode(hosts.getFirst());
-        return new LivenessProbe(
-                "status request",
-                timeout.plusNanos(System.nanoTime() - startNs),
-                sinceNs -> hosts.stream().anyMatch(host -> host.getMonitor().hasWaitedSince(sinceNs)),
-                attemptIndex -> {
-                    int code = requestStatusCode(hosts.get(attemptIndex % hosts.size()));
-                    return code == HttpURLConnection.HTTP_NOT_FOUND || code == expectedCode;
-                });
-    }
-
-    /** Probes in the background until {@code stopRequest} completes. */
-    public void startProbes(CompletableFuture<?> stopRequest) {
+    /** The future completes once every probe is answered, or the deployment is stopped. */
+    public CompletableFuture<?> startProbes(Duration timeout) {
         TaskScope tasks = context.tasks();
-        probes.forEach(probe ->
-                tasks.startTask(() -> probe.recordHangs(context.gateway().getRecorder(), tasks, stopRequest)));
+        return tasks.forkCall(() -> {
+                    tasks.runInParallel(
+                            probes, probe -> probe.awaitAnswer(context.gateway().getRecorder(), tasks, timeout));
+                    return true;
+                })
+                .exceptionally(_ -> false);
     }
 
     /** Another host could start the workflow at any time, so no cache can answer. */

@@ -39,15 +39,19 @@ final class UnixBypasses {
     Optional<String> findBypass(Collection<Host> hosts) {
         return readSockets()
                 .flatMap(sockets -> hosts.stream()
-                        .flatMap(host ->
-                                sockets
-                                        .findConnectedDescriptors(
-                                                host.getIncarnation().listProcessDirectories())
-                                        .stream()
-                                        .flatMap(descriptor -> UnixPeers.findPeerAddress(descriptor).stream())
-                                        .filter(serviceNamesByAddress::containsKey)
-                                        .map(address -> describeBypass(host, address)))
+                        .flatMap(host -> findBypass(sockets, host).stream())
                         .findFirst());
+    }
+
+    private Optional<String> findBypass(UnixSocketTable sockets, Host host) {
+        List<Path> processes = host.getIncarnation().listProcessDirectories();
+        // A relative address is the same in every directory.
+        Set<String> ownAddresses = sockets.findAddresses(processes);
+        return sockets.findConnectedDescriptors(processes).stream()
+                .flatMap(descriptor -> UnixPeers.findPeerAddress(descriptor).stream())
+                .filter(address -> serviceNamesByAddress.containsKey(address) && !ownAddresses.contains(address))
+                .findFirst()
+                .map(address -> describeBypass(host, address));
     }
 
     private Optional<UnixSocketTable> readSockets() {

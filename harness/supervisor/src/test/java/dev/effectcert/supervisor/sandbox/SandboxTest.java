@@ -197,6 +197,28 @@ class SandboxTest extends SandboxFixture {
         await().atMost(Duration.ofSeconds(50)).until(() -> countAllowedProcessors(limiter, "busy") == processorCount);
     }
 
+    /** Until its processes are ready, a run is not stopped, and each of its sessions weighs as much as another run's host. */
+    @Test
+    void knownIssueBusyThreadsKeepTheirPriority() throws Exception {
+        openSandbox("{}");
+        ProcessGroup group =
+                startScript("for i in 1 2; do (while :; do :; done) & done; echo $! >/tmp/busy; echo ready; wait");
+        awaitOutput("ready\n");
+        ProcessHandle member = ProcessHandle.of(group.getPid())
+                .orElseThrow()
+                .children()
+                .findFirst()
+                .orElseThrow();
+        await().atMost(Duration.ofSeconds(50)).until(new BusyThreadLimiter(member.pid(), 1)::updateAffinities);
+
+        String niceValues = runScript("cd /proc/$(</tmp/busy); cut -d ' ' -f 19 stat; grep -o 'nice.*' autogroup");
+
+        assertThat(niceValues).isNotEmpty();
+        assertThatThrownBy(() -> assertThat(niceValues).as("nice values").containsPattern("[1-9]"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("nice values");
+    }
+
     private int countAllowedProcessors(BusyThreadLimiter limiter, String pidFile) throws Exception {
         limiter.updateAffinities();
         String mask = runScript("sed -n 's/Cpus_allowed://p' /proc/$(</tmp/%s)/status".formatted(pidFile));
