@@ -40,7 +40,8 @@ public final class SecretPatterns {
             .toList();
 
     /** After {@code -p}, these are a port, a path, a variable or the next option. Anything else may be a password. */
-    private static final String NO_PASSWORD = "(?:(?:\\S*:)?\\d{1,5}(?![^\\s\"'&;])|[-/$(]|\\.{1,2}/)";
+    private static final String NO_PASSWORD =
+            "(?:(?:\\S*:)?(?:\\d{1,5}|\\$\\{\\w+})(?:/tcp)?(?![^\\s\"'&;])|[-/$(]|\\.{1,2}/)";
 
     private static final Predicate<String> IS_NO_PASSWORD =
             Pattern.compile("^" + NO_PASSWORD).asPredicate();
@@ -85,7 +86,7 @@ public final class SecretPatterns {
                 result.add(assignment.group(1) + "=" + replacer.apply(assignment.group(2)));
             } else if (argument.matches("-p[^$].*") && command.stream().anyMatch(IS_MYSQL_PROGRAM)) {
                 result.add("-p" + replacer.apply(argument.substring(2)));
-            } else if (option.matches("-u|--user") && argument.matches("[\\w.@-]+:[^$/].*")) {
+            } else if (option.matches("-u|--user") && argument.matches("(?!\\d+:\\d+$)[\\w.@-]+:[^$/].*")) {
                 int startIndex = argument.indexOf(':') + 1;
                 result.add(argument.substring(0, startIndex) + replacer.apply(argument.substring(startIndex)));
             } else {
