@@ -36,6 +36,9 @@ Those sequences are optional again: `shouldNotRequireSequenceThatNeedsASuccessor
 
 With the newly required experiments selected, the `effectively-once` variant, `correct-crash-only`, `base-outbox`, the engine that is ready 8 s late and db-scheduler passed.
 
+A tester then showed that the scheduler counted the undisturbed attempts of a dropped agent, and the judge did not. With a stall, a correct engine was `runner_blocked`.
+They are now repeated: `ExperimentSchedulerTest.shouldGiveOptionalExperimentTwoAttemptsOnTheRemainingAgents`.
+
 **Cost.** A certifying run needs libfaketime on every agent.
 
 **Open.** `EnumeratorTest.knownIssuePassDoesNotNeedEveryFault` shows the first three.

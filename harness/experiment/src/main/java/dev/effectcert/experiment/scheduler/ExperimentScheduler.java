@@ -11,6 +11,7 @@ import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -58,12 +59,13 @@ public final class ExperimentScheduler implements JobSource {
 
         boolean isRequired;
         int attemptCount;
-        int undisturbedCount;
 
         @Nullable
         JobResult lastResult;
         /** The agent of each inapplicable attempt that the judge will count. */
         final List<Integer> inapplicableAgents = new ArrayList<>();
+        /** The same for each undisturbed attempt, which includes the inapplicable ones. */
+        final List<Integer> undisturbedAgents = new ArrayList<>();
         /** The agent of the running or last attempt, unless the job is queued. */
         int agent = NO_AGENT;
     }
@@ -115,10 +117,11 @@ public final class ExperimentScheduler implements JobSource {
     public synchronized void dropAgent(int agent) {
         droppedAgents.add(agent);
         states.forEach((job, state) -> {
-            boolean hasLostResult = state.inapplicableAgents.removeAll(Set.of(agent)) && !unfinishedJobs.contains(job);
+            state.attemptCount -= Collections.frequency(state.undisturbedAgents, agent);
+            state.inapplicableAgents.removeAll(Set.of(agent));
+            boolean hasLostResult = state.undisturbedAgents.removeAll(Set.of(agent)) && !unfinishedJobs.contains(job);
             if ((hasLostResult || state.agent == agent) && (!job.traced() || !tracedBases.contains(job.experiment()))) {
                 state.attemptCount = 0;
-                state.undisturbedCount = 0;
                 queueJob(job, state);
             }
         });
@@ -165,7 +168,7 @@ public final class ExperimentScheduler implements JobSource {
         JobState state = states.computeIfAbsent(job, _ -> new JobState());
         if (result.duration().isZero()) {
             state.inapplicableAgents.remove(Integer.valueOf(agent));
-            state.undisturbedCount = Math.max(0, state.undisturbedCount - 1);
+            state.undisturbedAgents.remove(Integer.valueOf(agent));
             if (unfinishedJobs.contains(job)) {
                 return;
             }
@@ -174,7 +177,7 @@ public final class ExperimentScheduler implements JobSource {
         }
         unfinishedJobs.remove(job);
         if (!result.status().isDisturbed()) {
-            state.undisturbedCount++;
+            state.undisturbedAgents.add(agent);
         }
         if (result.status() == Status.INAPPLICABLE) {
             state.inapplicableAgents.add(agent);
@@ -202,7 +205,7 @@ public final class ExperimentScheduler implements JobSource {
                 || state.inapplicableAgents.size() >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT) {
             return 1;
         }
-        return state.isRequired || state.undisturbedCount < ExperimentAttempt.MIN_UNDISTURBED_COUNT
+        return state.isRequired || state.undisturbedAgents.size() < ExperimentAttempt.MIN_UNDISTURBED_COUNT
                 ? MAX_REQUIRED_ATTEMPTS
                 : 1;
     }

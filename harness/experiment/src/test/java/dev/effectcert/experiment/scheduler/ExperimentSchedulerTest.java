@@ -218,6 +218,20 @@ class ExperimentSchedulerTest {
     }
 
     @Test
+    void shouldGiveOptionalExperimentTwoAttemptsOnTheRemainingAgents() {
+        run.status = Status.POINT_NOT_REACHED;
+        var _ = run.finishRun(0, 1);
+
+        run.scheduler.dropAgent(1);
+
+        List<Experiment> attempts = run.finishRun(0);
+        assertThat(run.isRequiredByExperiment.entrySet())
+                .filteredOn(entry -> !entry.getValue())
+                .map(entry -> Collections.frequency(attempts, entry.getKey()))
+                .containsOnly(2);
+    }
+
+    @Test
     void shouldNotCountInapplicableAttemptThatLaterRecordDiscards() {
         run.status = Status.INAPPLICABLE;
         Experiment experiment = run.finishRun(0).stream()
