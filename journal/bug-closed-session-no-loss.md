@@ -84,3 +84,15 @@ and name no workflow, so only the request's name differs. With a timeout on both
 | `blocked` when a session timed out behind a held ping that had a body | The close had the request's short shape, and the hold the message's longer one | The close records both: `shouldRecognizeTheHeldConnectionByTheShapeOfItsMessage` |
 
 **Cost.** A broken engine whose host closes a connection in noise is blocked for that repeat, and does not fail.
+
+A claim link records no waits, so a session that timed out there on a slow store left no doubt, by reading. A host's close now has `claimWaitNs`, which leaves doubt too (`shouldDoubtASessionThatTimedOutOnAClaimLink`).
+
+## One hold as two losses
+
+A tester found that a host which closed its owning and then its last connection after one pause got two losses, so three effects passed. A host's close now proves nothing for a workflow that an earlier close
+in the same hold has ended (`shouldExplainOneRepeatByAllThatAHostClosesInOneHold`).
+
+## Regressions of the rule for pooled connections
+
+The same tester found two. PostgreSQL's error before it ends a lock's session counted as a silent close, which blocked a correct engine; incoming data just before the close now rules that out.
+And the keep-alive close of a held pooled connection still counted as a session's end; the record now says `mayBePooled`, and leaves doubt. Each has a case in the rule's test.

@@ -31,7 +31,7 @@ All 203 were grouped again by mutant and excuse, and about 20 of the least plaus
 A prefetcher whose renewal is held does the same, so the rule stays.
 
 **A lead.** An early twin ran its body again after each lost reply without asking the store, and failed when one fault discarded two of its replies (seed 5833): one reset excuses one repeat. It could not have known that its write was lost, so it was no correct engine.
-One whose transaction is cut before its commit does know, and was not tried.
+A real engine that reruns a body at once after each cut request passed the scenarios: its request failed only when the fault ended, so it repeated once for each fault.
 
 **Rejected.** Requiring a message that names the workflow between the trigger and an outage. An engine that claims by its own key sends none, and would be blocked.
 

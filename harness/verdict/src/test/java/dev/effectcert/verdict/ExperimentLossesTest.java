@@ -425,13 +425,15 @@ class ExperimentLossesTest {
                 .assertRepeat(expected);
     }
 
-    @Test
-    void shouldRecognizeTheHeldConnectionByTheShapeOfItsMessage() {
-        var traffic = new ConnectionClosed.Traffic("ping", 0, 1_800_000_000L, false, List.of(), "ping keepalive");
+    @ParameterizedTest
+    @CsvSource({"false, EXPLAINED_REPEAT", "true, UNDETERMINED_REPEAT"})
+    void shouldRecognizeTheHeldConnectionByTheShapeOfItsMessage(boolean mayBePooled, Reason expected) {
+        var traffic = new ConnectionClosed.Traffic(
+                "ping", 0, 1_800_000_000L, false, List.of(), "ping keepalive", mayBePooled);
         scriptConnectionOwnership()
                 .addEvent(2105, new MessageHeld(A, "ping keepalive", false, false, 0, false, 1_805_000_000L))
                 .addEvent(1800, new ConnectionClosed(A, false, false, false, traffic))
-                .assertRepeat(EXPLAINED_REPEAT);
+                .assertRepeat(expected);
     }
 
     /** The noise is too short to cast doubt on a lease. */
@@ -528,5 +530,32 @@ class ExperimentLossesTest {
         assertThatThrownBy(() -> assertThat(reason).isIn(UNDETERMINED_REPEAT, UNJUSTIFIED_REPEAT))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("EXPLAINED_REPEAT");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400", "1500"})
+    void shouldExplainOneRepeatByAllThatAHostClosesInOneHold(long firstCloseMs) {
+        StepScript script = scriptStepOfConnection();
+        List<Integer> workflows =
+                List.of(script.history.plan.getWorkflowOfStep(script.step).index());
+        script.holdAtGate(A, "first", 5, 3500)
+                .partitionHost(A, Partition.Target.SERVICES, 20, 3000)
+                .addEvent(
+                        firstCloseMs, new ConnectionClosedByHost(A, 9_000_000_000L, 300_000_000L, workflows, "lock", 1))
+                .addEvent(2990, new ConnectionClosedByHost(A, 9_000_000_000L))
+                .sendEffect(A, "first", 3600)
+                .sendEffect(B, "second", 3200)
+                .assertRepeat(EXPLAINED_REPEAT);
+
+        script.holdAtGate(A, "third", 3010, 3500).sendEffect(A, "third", 3610).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, UNDETERMINED_REPEAT", "1, UNJUSTIFIED_REPEAT"})
+    void shouldDoubtASessionThatTimedOutOnAClaimLink(long waitMs, Reason expected) {
+        long waitNs = waitMs * 1_000_000;
+        scriptConnectionOwnership()
+                .addEvent(2000, new ConnectionClosedByHost(A, 9_000_000_000L, waitNs, List.of(), "commit", 1, waitNs))
+                .assertRepeat(expected);
     }
 }

@@ -100,6 +100,7 @@ public sealed interface HostEvent extends Event {
          *     the host had exchanged with that peer. Otherwise, under connection ownership, those that the connection
          *     had named and that no other open connection of the host can own
          * @param messageShape the {@link MessageHeld#shape} of {@code request}; null unless it was intercepted
+         * @param mayBePooled whether it had named a workflow and ended idle and silently, beside an open connection that never named one
          */
         public record Traffic(
                 String request,
@@ -107,9 +108,10 @@ public sealed interface HostEvent extends Event {
                 long ageNs,
                 boolean toPeer,
                 List<Integer> workflows,
-                @Nullable String messageShape) {
+                @Nullable String messageShape,
+                @Nullable Boolean mayBePooled) {
             public Traffic(String request, long waitNs, long ageNs, boolean toPeer, List<Integer> workflows) {
-                this(request, waitNs, ageNs, toPeer, workflows, null);
+                this(request, waitNs, ageNs, toPeer, workflows, null, false);
             }
         }
     }
@@ -121,6 +123,7 @@ public sealed interface HostEvent extends Event {
      * @param workflows those that it had named, and that no other open connection of the host can own
      * @param request the shape of its latest request; empty if it had none
      * @param otherConnectionCount under connection ownership, how many other open connections of the host can be a session
+     * @param claimWaitNs on a claim link, whose waits have no other record, for how long its latest request had been unanswered
      */
     record ConnectionClosedByHost(
             Sender sender,
@@ -128,7 +131,8 @@ public sealed interface HostEvent extends Event {
             @Nullable Long requestAgeNs,
             @Nullable List<Integer> workflows,
             @Nullable String request,
-            @Nullable Integer otherConnectionCount)
+            @Nullable Integer otherConnectionCount,
+            @Nullable Long claimWaitNs)
             implements HostEvent {
         public ConnectionClosedByHost(Sender sender, long ageNs) {
             this(sender, ageNs, null, List.of());
@@ -137,6 +141,16 @@ public sealed interface HostEvent extends Event {
         /** Describes the close of a host's only connection. */
         public ConnectionClosedByHost(Sender sender, long ageNs, @Nullable Long requestAgeNs, List<Integer> workflows) {
             this(sender, ageNs, requestAgeNs, workflows, "", 0);
+        }
+
+        public ConnectionClosedByHost(
+                Sender sender,
+                long ageNs,
+                @Nullable Long requestAgeNs,
+                List<Integer> workflows,
+                String request,
+                int otherConnectionCount) {
+            this(sender, ageNs, requestAgeNs, workflows, request, otherConnectionCount, null);
         }
     }
 

@@ -178,7 +178,7 @@ final class ConnectionMonitor implements ConnectionObserver {
         }
         switch (cause) {
             case CLIENT -> {
-                host.recordClosureByHost(openedNs, lastRequestNs, () -> describeTraffic(listOwnedWorkflows()));
+                host.recordClosureByHost(kind, openedNs, lastRequestNs, () -> describeTraffic(listOwnedWorkflows()));
                 if (isPushing && host.isRecent(lastIncomingNs)) {
                     // The message may have told the host to leave. Nothing proves that, so no workflow is listed.
                     recordOrderlyClosure(List::of);
@@ -214,11 +214,16 @@ final class ConnectionMonitor implements ConnectionObserver {
         if (isRequestPending && kind == LinkKind.OUTGOING_PEER) {
             return host.workflows.listPeerWorkflows(target);
         }
-        // A keep-alive timeout silently ends a pooled connection that carried a claim on behalf of another, the
-        // session.
-        boolean mayBePooled =
-                startTimesNs.isEmpty() && !host.isRecent(lastOutgoingNs) && host.workflows.hasPossibleHostSession();
-        return mayBePooled ? List.of() : listOwnedWorkflows();
+        return mayBePooled() ? List.of() : listOwnedWorkflows();
+    }
+
+    /** A keep-alive timeout silently ends a pooled connection that named workflows on behalf of another, the session. */
+    private boolean mayBePooled() {
+        return !shapesByWorkflow.isEmpty()
+                && startTimesNs.isEmpty()
+                && !host.isRecent(lastOutgoingNs)
+                && !host.isRecent(lastIncomingNs)
+                && host.workflows.hasPossibleHostSession();
     }
 
     /** A lease outlives an orderly end, and a connection that ends with its only reply has held nothing. */
@@ -248,6 +253,7 @@ final class ConnectionMonitor implements ConnectionObserver {
                 nowNs - openedNs,
                 kind == LinkKind.OUTGOING_PEER,
                 workflows,
-                request == null ? null : request.getMessageShape());
+                request == null ? null : request.getMessageShape(),
+                mayBePooled());
     }
 }

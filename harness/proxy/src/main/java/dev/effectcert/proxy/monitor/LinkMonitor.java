@@ -109,7 +109,7 @@ public final class LinkMonitor implements LinkObserver {
 
     /** A young connection cannot have timed out in a hold, and some hosts open one for each request. */
     void recordClosureByHost(
-            long openedNs, @Nullable Long lastRequestNs, Supplier<ConnectionClosed.Traffic> describer) {
+            LinkKind kind, long openedNs, @Nullable Long lastRequestNs, Supplier<ConnectionClosed.Traffic> describer) {
         long nowNs = getTimeNs();
         boolean isYoung = hasConnectionOwnership() ? isRecent(openedNs) : isShortLived(openedNs);
         if (!isStopped && !isYoung) {
@@ -120,7 +120,8 @@ public final class LinkMonitor implements LinkObserver {
                     lastRequestNs == null ? null : nowNs - lastRequestNs,
                     traffic.workflows(),
                     traffic.request(),
-                    workflows.countPossibleSessions()));
+                    workflows.countPossibleSessions(),
+                    kind == LinkKind.CLAIM ? traffic.waitNs() : null));
         }
     }
 

@@ -237,8 +237,15 @@ class LinkMonitorTest {
                 .sendRequest(10, "/lock/" + WorkflowIds.formatId(1))
                 .sendReply(11, "")
                 .closeConnection(1500, CloseCause.SERVER);
+        new Link(LinkKind.CLAIM)
+                .sendRequest(1510, "/lock/" + WorkflowIds.formatId(2))
+                .sendReply(2999, "the session has timed out")
+                .closeConnection(3000, CloseCause.SERVER);
 
-        assertThat(listClosedWorkflows()).containsExactly(List.of());
+        assertThat(listClosedWorkflows()).containsExactly(List.of(), List.of(2));
+        assertThat(listClosures())
+                .map(closure -> closure.traffic().mayBePooled())
+                .containsExactly(true, false);
     }
 
     /** The announced end of a lock's session, beside a health check, has the same traffic. */
@@ -270,6 +277,15 @@ class LinkMonitorTest {
                 .containsExactly(1, 0);
     }
 
+    @Test
+    void shouldRecordTheWaitOfARequestThatTheHostAbandonsOnAClaimLink() {
+        new Link(LinkKind.CLAIM).sendRequest(100, "/commit").closeConnection(400, CloseCause.CLIENT);
+
+        assertThat(recorder.events)
+                .containsExactly(new ConnectionClosedByHost(
+                        HOST, 400_000_000, 300_000_000L, List.of(), "GET /commit", 0, 300_000_000L));
+    }
+
     private Link openSession(long timeMs, int workflow) {
         setTime(timeMs);
         return new Link(LinkKind.SERVICE)
@@ -283,7 +299,7 @@ class LinkMonitorTest {
 
         assertThat(recorder.events)
                 .containsExactly(
-                        new ConnectionClosedByHost(HOST, 400_000_000, 300_000_000L, List.of(), "GET /ping", 0));
+                        new ConnectionClosedByHost(HOST, 400_000_000, 300_000_000L, List.of(), "GET /ping", 0, 0L));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.effectcert.verdict.history;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed.Traffic;
+import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
@@ -32,6 +33,13 @@ final class ClosureClassifier {
                             .filter(traffic -> traffic.workflows().contains(workflow))
                             .map(Traffic::request)
                     : Optional.empty();
+        }
+
+        /** A host's close of its last connection concerns every execution, and counts only through its hold. */
+        Kind getFactKind() {
+            return record.event() instanceof ConnectionClosedByHost && minStartNs == -TimeRange.INFINITY_NS
+                    ? Kind.CLOSED_HOLD
+                    : Kind.CLOSED_LINK;
         }
 
         Kind getDoubtKind() {
@@ -121,7 +129,8 @@ final class ClosureClassifier {
     /** A message's hold silences only its own connection. It can end as soon as a successor begins, so only its length before the close counts. */
     private boolean canEndSession(Disturbance hold, Traffic traffic, long closeNs) {
         return hold.kind().isHeldMessage()
-                ? Objects.requireNonNullElse(traffic.messageShape(), traffic.request())
+                ? !Boolean.TRUE.equals(traffic.mayBePooled())
+                        && Objects.requireNonNullElse(traffic.messageShape(), traffic.request())
                                 .equals(shapesByHold.get(hold.records().getFirst()))
                         && closeNs - hold.getStartNs()
                                 >= plan.getStallThreshold().toNanos()

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,13 +24,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The waits and closed connections of each host incarnation. A run can have millions, so they are indexed by time. */
 public final class LinkDisturbances {
-    private static final int NO_WORKFLOW = -1;
-
     /** Identifies the connections of {@code sender} that seemed to own {@code workflow}, by their latest request. */
     private record SessionKey(Sender sender, int workflow, String request) {}
 
@@ -116,7 +114,7 @@ public final class LinkDisturbances {
             if (closure.minStartNs() <= startNs) {
                 boolean isFact = closure.provesLoss().test(workflow)
                         && countReopenings(closure, sender, workflow, window.maxNs()) < executionCount;
-                Kind kind = isFact ? Kind.CLOSED_LINK : closure.getDoubtKind();
+                Kind kind = isFact ? closure.getFactKind() : closure.getDoubtKind();
                 mergeDisturbance(
                         isFact ? facts : doubts, Disturbance.createMeasured(kind, sender, closure.record(), delayNs));
             }
@@ -236,7 +234,6 @@ public final class LinkDisturbances {
      */
     private void addTimedOutConnections(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
         long timeoutNs = ClosureClassifier.getLongHoldNs(plan);
-        Set<List<RecordId>> usedHolds = new HashSet<>();
         for (Recorded<ConnectionClosedByHost> closure : log.listEvents(ConnectionClosedByHost.class)) {
             Sender sender = closure.event().sender();
             long openedNs = closure.timeNs() - closure.event().ageNs();
@@ -250,19 +247,40 @@ public final class LinkDisturbances {
             // A session for the whole host names no workflow, so it can be any connection that is still open.
             boolean isLastConnection = Objects.equals(closure.event().otherConnectionCount(), 0);
             List<Integer> workflows = closure.event().workflows();
-            if (workflows != null
-                    && ((longHold.isPresent() && !isLastConnection)
-                            || holds.stream().anyMatch(hold -> hasHeldRequest(hold, closure)))) {
-                addClosure(sender, new Closure(closure, openedNs, workflows::contains));
-            } else if (longHold.isEmpty() && followsNoise(closure, clocks, disturbances)) {
+            Optional<Disturbance> cause = longHold.or(() ->
+                    holds.stream().filter(hold -> hasHeldRequest(hold, closure)).findFirst());
+            if (longHold.isPresent() && isLastConnection) {
+                addClosureInHold(longHold.get(), closure, -TimeRange.INFINITY_NS, _ -> true);
+            } else if (workflows != null && cause.isPresent()) {
+                addClosureInHold(cause.get(), closure, openedNs, workflows::contains);
+            } else if (Objects.requireNonNullElse(closure.event().claimWaitNs(), 0L)
+                            >= plan.getServiceDelayThreshold().toNanos()
+                    || followsNoise(closure, clocks, disturbances)) {
                 addClosure(sender, new Closure(closure, openedNs, _ -> false));
             }
-            longHold.filter(_ -> isLastConnection)
-                    .filter(hold -> !hasProvenClosure(sender, hold.period(), NO_WORKFLOW, hold.getStartNs()))
-                    .filter(hold -> usedHolds.add(hold.records()))
-                    .ifPresent(_ -> addDisturbance(Disturbance.createMeasured(
-                            Kind.CLOSED_HOLD, sender, closure, stallNs / Disturbance.RECORD_DELAY_DIVISOR)));
         }
+    }
+
+    /** Leaves only doubt for a workflow that an earlier close in {@code hold} has already ended. */
+    private void addClosureInHold(
+            Disturbance hold, Recorded<ConnectionClosedByHost> record, long minStartNs, IntPredicate isOwned) {
+        Sender sender = record.event().sender();
+        List<Closure> earlier = closuresBySender
+                .getOrDefault(sender, Collections.emptyNavigableMap())
+                .subMap(hold.getStartNs(), true, record.timeNs(), true)
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        addClosure(
+                sender,
+                new Closure(
+                        record,
+                        minStartNs,
+                        workflow -> isOwned.test(workflow)
+                                && earlier.stream()
+                                        .noneMatch(
+                                                closure -> closure.provesLoss().test(workflow))));
     }
 
     /** Noise of any length can have exceeded the timeout of the store's driver. */
