@@ -25,11 +25,11 @@ it does nothing in a control group with a CPU controller, and a correct host who
 Rejected by reasoning: control groups need root or delegation. `RLIMIT_FSIZE` would refuse [sparse files](bug-sparse-file-limit.md). A low priority feeds itself, since a starved
 thread never gets to sleep. Counting runnable threads would also stop a correct engine under its load.
 
-One `fallocate` could fill an ext4 or XFS disk between two measurements. `AllocationFilter` now answers one of over 128 MiB with `EOPNOTSUPP`, as some file systems do, and `posix_fallocate` then writes the blocks
-(`SandboxTest.shouldAllocateALargeFileOnlyGradually`). A program without that fallback, such as one on musl, gets the error.
+A seccomp filter that answered an `fallocate` of over 128 MiB with `EOPNOTSUPP` was tried and undone. glibc's `posix_fallocate` fell back to writes, but an independent test showed a correct engine that runs
+`fallocate -l 256M` and no longer started. That is worse than a rerun. Only a quota for each run can tell that call from one that fills the disk.
 
 **Still open.** The cells of one run share their files and ports (`SandboxTest.knownIssueCellReadsTheFilesOfAnotherCell`); a sandbox for each would need a helper JVM for each.
-A fast series of smaller allocations can still fill the disk, which ends every run there (`knownIssueAllocationOfTheWholeDiskEndsOtherRuns`). Disk bandwidth is unlimited. Memory in
+One `fallocate` can fill an ext4 or XFS disk at once, which ends every run there (`knownIssueAllocationOfTheWholeDiskEndsOtherRuns`). Disk bandwidth is unlimited. Memory in
 unmapped memory files and kernel buffers is charged to no run.
 
 **Tests.** `SharedResourcesTest`, `SandboxTest.shouldKeepManyBusyThreadsOnHalfOfTheProcessors`. **Cost:** while the machine has over two runnable threads a processor, each run's threads are read every 2 s.

@@ -153,7 +153,6 @@ public final class Isolation {
 
     private NamespaceSandbox openNamespaces(SandboxPaths paths, List<String> images, int hostCount) throws IOException {
         KeyringFilter.installFilter();
-        AllocationFilter.installFilter();
         return new NamespaceSandbox(
                 paths, readOnlyPaths, images, config.resolveLimits(hostCount, machineThreads), resources);
     }

@@ -57,17 +57,6 @@ class SandboxTest extends SandboxFixture {
                 .isEqualTo("-1 Function not implemented");
     }
 
-    @Test
-    void shouldAllocateALargeFileOnlyGradually() throws Exception {
-        openSandbox("{}");
-
-        assertThat(runScript("""
-                for length in 128M 129M 4G; do fallocate --length $length $DATA/$length && echo $length; done
-                fallocate --posix --length 129M $DATA/file && echo written
-                fallocate --punch-hole --length 129M $DATA/file && echo freed
-                """)).isEqualTo("128M\nwritten\nfreed\n");
-    }
-
     /** All processes of a run share one mount namespace, one network and one user. */
     @Test
     void knownIssueCellReadsTheFilesOfAnotherCell() throws Exception {
