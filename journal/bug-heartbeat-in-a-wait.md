@@ -12,6 +12,9 @@
 
 Five of five runs then had equal traces. The first window is as old as 0.3.0, so its three equal counts were probably chance; that version was not run again.
 
+**Regression.** A tester found that a trace asks for the status after `recoveryDeadline` without an effect, and ignores all later messages. Under a short deadline the longer holds reached that, as a long timer already could.
+Neither counts now: `InterpreterTest.shouldTraceMessagesAfterAWaitAndAHoldThatOutlastRecoveryDeadline`.
+
 **Options that were rejected.** Dropping heartbeats from a wait would lose the faults during a backoff. Counting the effects of both branches as one would change what a stored experiment means.
 
 **Cost.** About 40 more required experiments for an engine with retries, timers and signals, and a longer trace of each wait.

@@ -350,10 +350,15 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 .orElse(isTraced);
         boolean mayAbandon = injections.hasRefusedAttempt()
                 || (injections.countApplied() > 0 && cell.getManifest().guarantee() == Guarantee.AT_MOST_ONCE);
+        // A status request ends a trace's messages, so its own holds and timers do not count towards the timeout.
+        if (isTraced && workflow.listHeldGates().stream().anyMatch(gate -> entryAges.containsKey(gate.step()))) {
+            sinceEffect.restart();
+        }
+        Duration statusTimeout = isTraced ? waits.getProgressTimeout() : times.getHoldTimeout();
         boolean isStatusDue = workflow.hasLastEffect()
                 ? !awaitsMessage
                         || sinceEffect.hasReached(times.getReactionTime().multipliedBy(2))
-                : (mayAbandon && !awaitsMessage) || sinceEffect.hasReached(times.getHoldTimeout());
+                : (mayAbandon && !awaitsMessage) || sinceEffect.hasReached(statusTimeout);
         if (isStatusDue || (pollsSlowStep && injections.countApplied() > 0)) {
             workflow.pollStatus(host -> injections.streamStarted().anyMatch(injection -> injection.affectsHost(host)));
         }

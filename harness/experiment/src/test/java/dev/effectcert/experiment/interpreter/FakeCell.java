@@ -133,7 +133,7 @@ final class FakeCell implements Cell, Interception {
 
     FakeCell(Duration redeliveryHorizon, Injection... injections) {
         this(
-                createHoldTimes(redeliveryHorizon),
+                createHoldTimes("redeliveryHorizon", redeliveryHorizon),
                 /* isTraced= */ false,
                 WorkflowShape.TWO_STEPS,
                 Precondition.NONE,
@@ -152,8 +152,13 @@ final class FakeCell implements Cell, Interception {
         interpreter.advanceExperiment();
     }
 
+    /** Its {@code recoveryDeadline} is shorter than a long timer, and than the hold of a second branch. */
     static FakeCell traceWorkflow(WorkflowShape shape) {
-        return new FakeCell(new HoldTimes(PLAN), /* isTraced= */ true, shape, Precondition.NONE);
+        return new FakeCell(
+                createHoldTimes("recoveryDeadline", Duration.ofSeconds(4)),
+                /* isTraced= */ true,
+                shape,
+                Precondition.NONE);
     }
 
     /** Returns whether the experiment has ended. */
@@ -204,9 +209,9 @@ final class FakeCell implements Cell, Interception {
         return recorder.events.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
-    private static HoldTimes createHoldTimes(Duration redeliveryHorizon) {
+    private static HoldTimes createHoldTimes(String timingName, Duration timing) {
         ObjectNode manifest = Json.MAPPER.valueToTree(PLAN.getManifest());
-        manifest.withObject("timings").set("redeliveryHorizon", Json.MAPPER.valueToTree(redeliveryHorizon));
+        manifest.withObject("timings").set(timingName, Json.MAPPER.valueToTree(timing));
         return new HoldTimes(Plan.create(1, PLAN.getProfile(), Json.MAPPER.convertValue(manifest, Manifest.class)));
     }
 

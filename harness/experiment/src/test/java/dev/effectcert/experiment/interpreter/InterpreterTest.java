@@ -68,6 +68,21 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldTraceMessagesAfterAWaitAndAHoldThatOutlastRecoveryDeadline() {
+        FakeCell cell = FakeCell.traceWorkflow(WorkflowShape.createWithWait(WaitKind.LONG_TIMER));
+        cell.storeEffect(0, 0);
+        cell.advanceClock(7000);
+        cell.sendRequest(0, "claim workflow-0");
+        cell.enterGate(0, 1);
+        cell.advanceClock(2300);
+        cell.sendRequest(0, "commit workflow-0");
+
+        assertThat(cell.interpreter.listObservations())
+                .map(observation -> observation.points().getFirst().shape())
+                .contains("claim", "commit");
+    }
+
+    @Test
     void shouldHoldAckUntilFaultIsConfirmed() {
         FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.CRASH_HOST, Release.AT_ONCE));
         cell.faultApplication = new CompletableFuture<>();
