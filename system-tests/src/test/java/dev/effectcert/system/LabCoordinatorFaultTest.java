@@ -55,7 +55,7 @@ class LabCoordinatorFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"agent-0", "witness-[45]"})
+    @ValueSource(strings = {"agent-0", "witness-[45]", "(?:agent-0|coordinator-1)"})
     void shouldHandTheLeaseOnlyToAStandbyThatReachesMoreNodes(String namePattern) throws Exception {
         try (LabFixture lab = new LabFixture(directory, "", Duration.ofSeconds(10))) {
             lab.addSecondShard();
@@ -76,8 +76,10 @@ class LabCoordinatorFaultTest {
             lab.startNode("coordinator-1");
             LabFixture.waitUntil(
                     "a healthy standby",
-                    () -> lab.client.getLab().nodes().stream()
-                            .anyMatch(node -> node.healthy() && node.name().equals("coordinator-1")));
+                    () -> "coordinator-1".matches(namePattern)
+                            || lab.client.getLab().nodes().stream()
+                                    .anyMatch(node ->
+                                            node.healthy() && node.name().equals("coordinator-1")));
             Thread.sleep(Duration.ofSeconds(3));
             assertThat(lab.getNode("coordinator-0").readStderr())
                     .as("while the agent is down")

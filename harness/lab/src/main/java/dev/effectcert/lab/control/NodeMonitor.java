@@ -172,7 +172,7 @@ final class NodeMonitor implements AutoCloseable {
         return !requestHealth(client, node, timeout).equals(UNREACHABLE);
     }
 
-    private static NodeHealth requestHealth(JsonClient client, NodeConfig node, Duration timeout) {
+    static NodeHealth requestHealth(JsonClient client, NodeConfig node, Duration timeout) {
         try {
             Buffer body = VertxRuntime.awaitResult(client.sendRequest(
                     node.address(),

@@ -3,6 +3,7 @@ package dev.effectcert.lab.control;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.node.PeriodicTask;
+import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Empty;
 import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.HttpStatusException;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +34,10 @@ public final class PartitionDetector implements AutoCloseable {
     /** Returns the names of the agents and witnesses that respond to the callee now. */
     private static final Endpoint<Empty, String[]> PROBE_NODES =
             new Endpoint<>("/coordinator/v1/probe-nodes", Empty.class, String[].class);
+
+    /** Takes the name of a standby, and returns its response to {@link #PROBE_NODES}, or no names unless it is healthy. */
+    private static final Endpoint<String, String[]> RELAY_PROBE =
+            new Endpoint<>("/coordinator/v1/relay-probe", String.class, String[].class);
 
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -56,6 +62,18 @@ public final class PartitionDetector implements AutoCloseable {
         server.addRoute(PROBE_NODES, _ -> probeNodes(client, config).toArray(String[]::new));
     }
 
+    /** Lets a witness pass a probe to a standby that is behind the same partition as the nodes in question. */
+    public static void addRelayRoutes(JsonServer server, JsonClient client, LabConfig config) {
+        server.addRoute(
+                RELAY_PROBE,
+                name -> config.coordinators().stream()
+                        .filter(standby -> standby.name().equals(name)
+                                && NodeMonitor.requestHealth(client, standby, PROBE_TIMEOUT)
+                                        .healthy())
+                        .flatMap(standby -> Stream.of(requestProbe(client, standby)))
+                        .toArray(String[]::new));
+    }
+
     /** Returns whether a healthy standby reaches more agents and shards than this coordinator, and all that this one does. */
     boolean isPartitioned() {
         return isPartitioned;
@@ -72,17 +90,18 @@ public final class PartitionDetector implements AutoCloseable {
                 .filter(node -> nodes.mayRespond(node.address()))
                 .map(NodeConfig::name)
                 .toList());
-        isPartitioned = polledTargets.size()
-                        < config.agents().size() + config.shards().size()
-                && nodes.listHealthyStandbys(coordinatorName).anyMatch(standby -> reachesMore(standby, polledTargets));
+        isPartitioned =
+                polledTargets.size() < config.agents().size() + config.shards().size()
+                        && config.coordinators().stream()
+                                .filter(node -> !node.name().equals(coordinatorName))
+                                .anyMatch(standby -> reachesMore(standby, polledTargets));
     }
 
     /** Only a strict superset counts, so that two coordinators never hand the lease back and forth. */
     private boolean reachesMore(NodeConfig standby, Set<String> polledTargets) {
         Set<String> standbyTargets;
         try {
-            standbyTargets = listTargets(List.of(client.callEndpoint(
-                    standby.address(), PROBE_NODES, Empty.INSTANCE, PROBE_TIMEOUT.multipliedBy(2))));
+            standbyTargets = listTargets(listReachedNodes(standby));
         } catch (NoResponseException | HttpStatusException _) {
             return false;
         }
@@ -98,6 +117,24 @@ public final class PartitionDetector implements AutoCloseable {
             LOG.warn("{} reaches {}, and {} only {}", standby.name(), standbyTargets, coordinatorName, ownTargets);
         }
         return reachesMore;
+    }
+
+    /** Returns no names for an unhealthy standby. Each check picks a random relay, since one may not reach the standby either. */
+    private List<String> listReachedNodes(NodeConfig standby) {
+        if (nodes.getHealth(standby).healthy()) {
+            return List.of(requestProbe(client, standby));
+        }
+        List<Address> relays =
+                config.listRegistryMembers().stream().filter(nodes::mayRespond).toList();
+        if (nodes.mayRespond(standby.address()) || relays.isEmpty()) {
+            return List.of();
+        }
+        Address relay = relays.get(ThreadLocalRandom.current().nextInt(relays.size()));
+        return List.of(client.callEndpoint(relay, RELAY_PROBE, standby.name(), PROBE_TIMEOUT.multipliedBy(3)));
+    }
+
+    private static String[] requestProbe(JsonClient client, NodeConfig standby) {
+        return client.callEndpoint(standby.address(), PROBE_NODES, Empty.INSTANCE, PROBE_TIMEOUT.multipliedBy(2));
     }
 
     /** Returns the agents among {@code nodeNames}, and the shards that have a majority among them. */

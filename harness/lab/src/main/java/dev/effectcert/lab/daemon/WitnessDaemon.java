@@ -2,6 +2,7 @@ package dev.effectcert.lab.daemon;
 
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
+import dev.effectcert.lab.control.PartitionDetector;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.FileDescriptors;
 import dev.effectcert.lab.node.NodeEndpoints;
@@ -12,6 +13,7 @@ import dev.effectcert.registry.MemberState;
 import dev.effectcert.registry.RegistryMember;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
 import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.witness.WitnessNode;
@@ -46,7 +48,8 @@ public final class WitnessDaemon {
         List<Address> members = lab.config().listRegistryMembers();
         boolean isMember = index < members.size();
         Vertx vertx = VertxRuntime.createVertx(EVENT_LOOP_COUNT);
-        try (JsonServer server = new JsonServer(vertx, credentials, node.address());
+        try (JsonClient relayClient = new JsonClient(vertx, credentials);
+                JsonServer server = new JsonServer(vertx, credentials, node.address());
                 WitnessNode replica =
                         WitnessNode.start(vertx, credentials, server, topology, index, directory.resolve("evidence"));
                 RegistryMember member = isMember
@@ -61,6 +64,7 @@ public final class WitnessDaemon {
                                         member.getState(), directory.toFile().getUsableSpace()))
                         : null) {
             ReceiptDirectory.addRoutes(server, directory);
+            PartitionDetector.addRelayRoutes(server, relayClient, lab.config());
             Supplier<WitnessState> state = () -> WitnessState.combineStates(
                     replica.getState(), member == null ? MemberState.CURRENT : member.getState());
             NodeEndpoints.addRoutes(
