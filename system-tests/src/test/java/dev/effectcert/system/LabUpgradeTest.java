@@ -95,6 +95,7 @@ class LabUpgradeTest {
         Path lab = extractFixture("0.2.0");
         // The interrupted run is then in its last attempt.
         Path configFile = lab.resolve("lab.yaml");
+        assertThat(configFile).content().contains("reruns: 1");
         Files.writeString(configFile, Files.readString(configFile).replace("reruns: 1", "reruns: 0"));
 
         try (CommandProcess _ = CommandProcess.startCommand(directory, "lab up --directory lab");

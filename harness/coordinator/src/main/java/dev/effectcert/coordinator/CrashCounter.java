@@ -76,7 +76,7 @@ public record CrashCounter(CoordinatorContext context, Task task, String runId, 
 
     private MemoryMonitor beginMonitoredAttempt(Attempts previous) {
         storeAttempts(previous.addInterruption());
-        return new MemoryMonitor(() -> storeAttempts(previous.addCrash()));
+        return new MemoryMonitor(context.availableMemoryBytes(), () -> storeAttempts(previous.addCrash()));
     }
 
     private void finishAttempt() {

@@ -1,6 +1,5 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.supervisor.Machine;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -8,6 +7,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Reports once that this process may run out of memory. Neither the JVM nor the kernel lets it record that afterwards, so the
@@ -21,9 +21,9 @@ public final class MemoryMonitor implements AutoCloseable {
             Thread.ofPlatform().daemon().name("memory-monitor").factory());
 
     /** An exception of {@code shortageListener} is ignored. */
-    MemoryMonitor(Runnable shortageListener) {
+    MemoryMonitor(LongSupplier availableBytes, Runnable shortageListener) {
         var _ = executor.submit(() -> {
-            while (!isHeapLow() && !isMachineMemoryLow(Machine.CURRENT)) {
+            while (!isHeapLow() && !isMachineMemoryLow(availableBytes.getAsLong())) {
                 if (closed.await(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
                     return false;
                 }
@@ -49,9 +49,9 @@ public final class MemoryMonitor implements AutoCloseable {
     }
 
     /** Returns whether the machine would run out before the used heap has doubled or reached its limit. */
-    static boolean isMachineMemoryLow(Machine machine) {
+    static boolean isMachineMemoryLow(long availableBytes) {
         Runtime runtime = Runtime.getRuntime();
         long usedBytes = runtime.totalMemory() - runtime.freeMemory();
-        return machine.measureAvailableBytes() < Math.min(usedBytes, runtime.maxMemory() - usedBytes);
+        return availableBytes < Math.min(usedBytes, runtime.maxMemory() - usedBytes);
     }
 }

@@ -2,7 +2,6 @@ package dev.effectcert.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.supervisor.Machine;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.concurrent.CountDownLatch;
@@ -22,14 +21,8 @@ class MemoryMonitorTest {
     @ParameterizedTest
     @CsvSource({"1024, true", "1099511627776, false"})
     void shouldReportAMachineThatCannotHoldTheGrowthOfTheHeap(long availableBytes, boolean expected) {
-        Machine machine = new Machine() {
-            @Override
-            public long measureAvailableBytes() {
-                return availableBytes;
-            }
-        };
 
-        assertThat(MemoryMonitor.isMachineMemoryLow(machine)).isEqualTo(expected);
+        assertThat(MemoryMonitor.isMachineMemoryLow(availableBytes)).isEqualTo(expected);
     }
 
     static final class GrowingHeap {
@@ -38,7 +31,7 @@ class MemoryMonitorTest {
         static void main() throws InterruptedException {
             byte[][] blocks = new byte[5000][];
             CountDownLatch reported = new CountDownLatch(1);
-            try (MemoryMonitor _ = new MemoryMonitor(reported::countDown)) {
+            try (MemoryMonitor _ = new MemoryMonitor(() -> Long.MAX_VALUE, reported::countDown)) {
 
                 for (int index = 0; index < 10 * blocks.length; index++) {
                     blocks[0] = new byte[16 << 10];

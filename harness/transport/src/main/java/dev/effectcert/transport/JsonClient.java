@@ -119,7 +119,7 @@ public final class JsonClient implements AutoCloseable {
                             timeoutMs,
                             _ -> result.tryFail(new TimeoutException("timeout of " + timeoutMs + " ms exceeded")));
             result.future().onComplete(_ -> eventLoop.owner().cancelTimer(timerId));
-            result.future().onFailure(_ -> serversByAddress.remove(address));
+            result.future().onFailure(_ -> lookUpServer(address));
             resolveServer(address)
                     .map(options::setServer)
                     .compose(this::createRequest)
@@ -153,16 +153,21 @@ public final class JsonClient implements AutoCloseable {
                 client.close().timeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).otherwiseEmpty());
     }
 
-    /** Looks a name up again after each failed call. Vert.x would keep its IP address for as long as it is called. */
     private Future<SocketAddress> resolveServer(Address address) {
         SocketAddress cached = serversByAddress.get(address);
-        return cached != null
-                ? Future.succeededFuture(cached)
-                : ((VertxInternal) eventLoop.owner())
-                        .nameResolver()
-                        .resolve(address.host())
-                        .map(ip -> SocketAddress.inetSocketAddress(address.port(), ip.getHostAddress()))
-                        .onSuccess(server -> serversByAddress.put(address, server));
+        return cached != null ? Future.succeededFuture(cached) : lookUpServer(address);
+    }
+
+    /**
+     * Follows each failed call, since Vert.x would keep a name's IP address for as long as it is called. The previous address stays in use
+     * until a lookup succeeds.
+     */
+    private Future<SocketAddress> lookUpServer(Address address) {
+        return ((VertxInternal) eventLoop.owner())
+                .nameResolver()
+                .resolve(address.host())
+                .map(ip -> SocketAddress.inetSocketAddress(address.port(), ip.getHostAddress()))
+                .onSuccess(server -> serversByAddress.put(address, server));
     }
 
     private Future<HttpClientRequest> createRequest(RequestOptions options) {

@@ -16,6 +16,7 @@ import dev.effectcert.lab.queue.StorageQuota;
 import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.lab.store.BundleStore;
 import dev.effectcert.registry.RegistryClient;
+import dev.effectcert.supervisor.Machine;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
@@ -48,7 +49,8 @@ public final class ActiveLab implements AutoCloseable {
                 setup.registry(),
                 epoch,
                 setup.config().limits().outageTimeout(),
-                setup.signingKey());
+                setup.signingKey(),
+                Machine.CURRENT::measureAvailableBytes);
         LabLimits limits = setup.config().limits();
         RegistrySession session = new RegistrySession(setup.registry(), epoch);
         RunStore store = new RunStore(session);
