@@ -96,3 +96,6 @@ in the same hold has ended (`shouldExplainOneRepeatByAllThatAHostClosesInOneHold
 
 The same tester found two. PostgreSQL's error before it ends a lock's session counted as a silent close, which blocked a correct engine; incoming data just before the close now rules that out.
 And the keep-alive close of a held pooled connection still counted as a session's end; the record now says `mayBePooled`, and leaves doubt. Each has a case in the rule's test.
+
+**Cost.** A last tester showed a correct engine that this blocks: its session carries pings and claims, and times out silently behind a held reply, beside a poll connection. Exempting connections with periodic requests was rejected,
+since a pool carries polls too, and the wrong pass is worse. Test: `LinkMonitorTest.knownIssueSessionThatCarriesItsClaimsIsTakenForAPooledConnection`.

@@ -286,6 +286,23 @@ class LinkMonitorTest {
                         HOST, 400_000_000, 300_000_000L, List.of(), "GET /commit", 0, 300_000_000L));
     }
 
+    /** A pooled connection that carries polls and claims, beside the real session, has the same traffic. */
+    @Test
+    void knownIssueSessionThatCarriesItsClaimsIsTakenForAPooledConnection() {
+        new Link(LinkKind.SERVICE).sendRequest(0, "/poll").sendReply(1, "");
+        new Link(LinkKind.CLAIM)
+                .sendRequest(5, "/ping")
+                .sendReply(6, "")
+                .sendRequest(10, "/claim/" + WorkflowIds.formatId(1))
+                .sendReply(11, "")
+                .closeConnection(1500, CloseCause.SERVER);
+        List<Integer> workflows = listClosedWorkflows().getFirst();
+
+        assertThatThrownBy(() -> assertThat(workflows).containsExactly(1))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("[]");
+    }
+
     private Link openSession(long timeMs, int workflow) {
         setTime(timeMs);
         return new Link(LinkKind.SERVICE)
