@@ -70,7 +70,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J43 | Fixed for a parent that forwards the signal within 50 ms | `TerminationTest` | [second-sigterm](bug-second-sigterm.md) |
 | D40 | The README states the method; not measured again |  |  |
 | D43 | Deliberate, and stated again beside P1 |  |  |
-| D45, J53, D25 | A build that exhausts an agent is stopped alone. Open: a very fast allocation of the whole disk, a loop before readiness and, without a test, memory files and disk bandwidth | `SandboxTest` | [deleted-files-uncounted](bug-deleted-files-uncounted.md), [build-exhausts-agent](bug-build-exhausts-agent.md) |
+| D45, J53, D25 | A build that exhausts an agent is stopped alone. Open: one allocation of the whole disk (a filter stopped a correct engine, and was undone), a loop before readiness and, without a test, memory files and disk bandwidth | `SandboxTest` | [deleted-files-uncounted](bug-deleted-files-uncounted.md), [build-exhausts-agent](bug-build-exhausts-agent.md) |
 | D56 | `current` before the scrub is fixed. A second lost disk is inherent | `ReplicaScenarioTest` | [safe-to-stop-signals](bug-safe-to-stop-signals.md) |
 | D68 | Fixed, except the cap of 3 cells | `CoordinatorTakeoverTest` |  |
 | D70 | Fixed | `CommandSenderTest` | [slow-registry-leader](bug-slow-registry-leader.md) |
@@ -103,12 +103,16 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 
 None has been examined further. Most come from reading.
 
-- One lost-reply fault discards replies for the settle time but excuses one repeat, so an engine that reruns a body at once after each cut transaction might fail wrongly.
-- A slow store behind a claim link has no record, so a session that the host closes because of it might fail a correct engine.
 - A correct worker that only received its workflow from a stopped peer is blocked.
 - An agent that holds only cells and stalls together with the coordinator, or during a takeover, may return undropped and block the run.
 - An active coordinator whose API port alone is unreachable probably keeps its lease.
 - `StreamReader` stays on a slow replica that still responds. With a silent witness, a standby's `/metrics` may take 10 s, and `lab recover` may report no loss.
 - `GET /rollback` once listed a run with a defective stream as lost evidence, although it downloads.
 - `.started` marks are not copied again to an erased disk. A node binds to whatever its name resolves to, which can be 127.0.1.1.
+- `checkedAt` is wall-clock time, so a coordinator whose clock is ahead could keep the smaller quorum of receipts across a later restore.
+- `StreamSizes` is written once, but a retried publication can archive other streams.
+- The agent restarts the quiet window at 90% of `canaryLapse`, and the judge counts a hang from 100%.
+- A service's own short Unix connections could use up the pauses that would find a bypass. A host that answers 404 on a store error satisfies the probe.
+- An asynchronous outbox's messages race with a failed body, and can become required points.
+- A correct engine that commits both branches together was `blocked` as `branches-not-concurrent`, and a sharded one on `partition-recovery`.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.
