@@ -24,11 +24,13 @@ class ProxyBypassTest {
     void shouldBlockAHostThatCommitsOnShortDirectConnections(boolean resetsConnections) throws Exception {
         String source = Files.readString(EXAMPLE.resolve("engine.py"));
         if (resetsConnections) {
-            source = replaceText(source, "content = response.read()", """
-                    content = response.read()
-                            import socket, struct
+            source = replaceText(source, "connection.request(", """
+                    import socket, struct
                             if url.endswith("commit_effect"):
-                                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))""");
+                                connection.sock = socket.socket()
+                                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                                connection.sock.connect((target.hostname, target.port))
+                            connection.request(""");
         }
         source = replaceText(source, "cursor.rowcount}", "cursor.rowcount, 'port': os.environ['EFFECTCERT_PORT']}");
         source = replaceText(source, "def call_store(", """

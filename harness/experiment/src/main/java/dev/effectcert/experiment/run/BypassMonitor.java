@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * Finds a host whose direct connections to a service are short. The kernel lists each closed connection, but not its owner,
@@ -38,8 +37,6 @@ public final class BypassMonitor {
     private List<Incarnation> readyServices = List.of();
     private UnixBypasses unixBypasses = new UnixBypasses(List.of());
     private boolean hasNewUnixSocket;
-    /** Those of the previous poll, because the proxy learns its own port only after it has connected. */
-    private Set<Integer> openClientPorts = Set.of();
 
     private volatile CompletableFuture<Optional<String>> result = CompletableFuture.completedFuture(Optional.empty());
 
@@ -99,11 +96,14 @@ public final class BypassMonitor {
     private boolean pollDirectPorts(SocketTable sockets, List<Service> services) {
         Set<Integer> serverPorts =
                 ProxyBypasses.mapPortsToServiceNames(sockets, services).keySet();
-        List<Integer> ports = Stream.concat(
-                        sockets.findClosedClientPorts(serverPorts).stream(), openClientPorts.stream())
-                .filter(port -> !proxy.hasUsedClientPort(port))
-                .toList();
-        openClientPorts = sockets.findOpenClientPorts(serverPorts, ProxyBypasses.listProcessDirectories(services));
+        Set<Integer> ports =
+                new HashSet<>(sockets.findOpenClientPorts(serverPorts, ProxyBypasses.listProcessDirectories(services)));
+        if (!ports.stream().allMatch(proxy::hasUsedClientPort)) {
+            // The proxy learns its own port only after it has connected.
+            Waits.sleepFor(POLL_INTERVAL);
+        }
+        ports.addAll(sockets.findClosedClientPorts(serverPorts));
+        ports.removeIf(proxy::hasUsedClientPort);
         return directClientPorts.addAll(ports);
     }
 
