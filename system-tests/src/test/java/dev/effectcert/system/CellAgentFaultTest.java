@@ -11,6 +11,8 @@ import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Tag;
@@ -80,9 +82,11 @@ class CellAgentFaultTest {
     void shouldPassWithoutAgentWhoseDiskHangs() throws Exception {
         Path output = Files.createDirectory(directory.resolve("out"));
         AtomicBoolean isBlocked = new AtomicBoolean();
+        List<String> stages = new CopyOnWriteArrayList<>();
         try (DaemonLab lab = new DaemonLab(directory);
                 RunExecution execution =
                         lab.takeOverRun(lab.createRegistration(EXPERIMENT_PROFILE), output, progress -> {
+                            stages.add(progress.stage());
                             if (progress.stage().equals("controls") && !isBlocked.getAndSet(true)) {
                                 Uncheck.run(this::blockDiskProbe);
                             }
@@ -90,6 +94,9 @@ class CellAgentFaultTest {
             Verdict verdict = execution.executeRun().verdict();
 
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+            assertThat(stages.stream().dropWhile(stage -> !stage.equals("quiet")))
+                    .as("a drop in the quiet phase repeats earlier stages")
+                    .doesNotContain("healing", "experiments");
             assertThat(Bundle.open(output.resolve("evidence")).listCompleteSeals())
                     .extracting(seal -> seal.stream().agent())
                     .containsExactly(0);
