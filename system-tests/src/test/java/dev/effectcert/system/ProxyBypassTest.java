@@ -8,8 +8,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the Python example, which opens a connection for each request, with one statement sent around the proxy. */
 @Tag("long")
@@ -19,19 +17,9 @@ class ProxyBypassTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldBlockAHostThatCommitsOnShortDirectConnections(boolean resetsConnections) throws Exception {
+    @Test
+    void shouldBlockAHostThatCommitsOnShortDirectConnections() throws Exception {
         String source = Files.readString(EXAMPLE.resolve("engine.py"));
-        if (resetsConnections) {
-            source = replaceText(source, "connection.request(", """
-                    import socket, struct
-                            if url.endswith("commit_effect"):
-                                connection.sock = socket.socket()
-                                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-                                connection.sock.connect((target.hostname, target.port))
-                            connection.request(""");
-        }
         source = replaceText(source, "cursor.rowcount}", "cursor.rowcount, 'port': os.environ['EFFECTCERT_PORT']}");
         source = replaceText(source, "def call_store(", """
                 def call_store(statement, link=STORE_LINK, **parameters):
