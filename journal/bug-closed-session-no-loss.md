@@ -99,3 +99,6 @@ And the keep-alive close of a held pooled connection still counted as a session'
 
 **Cost.** A last tester showed a correct engine that this blocks: its session carries pings and claims, and times out silently behind a held reply, beside a poll connection. Exempting connections with periodic requests was rejected,
 since a pool carries polls too, and the wrong pass is worse. Test: `LinkMonitorTest.knownIssueSessionThatCarriesItsClaimsIsTakenForAPooledConnection`.
+
+**Open: a 408 before the close.** An independent test gave a broken engine's store a 408 before its keep-alive close. That counts as an announced close, so the engine passed on two seeds
+with the claim's reply held. With the completion's reply held, its repeat was excused too, in one run. The excuse has PostgreSQL as its ground truth, but this broken twin is not caught.

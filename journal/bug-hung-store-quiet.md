@@ -44,3 +44,15 @@ The main deployment is now calibrated after the load.
 
 **Still open.** A hang that ends within the window, or that spares both probes, is seen only by the rule for waits, and so not in a cell (`QuietTrackerTest.knownIssuePartialHangOfTheServiceOfACellAccruesQuiet`).
 Such a request looks like a long poll.
+
+## Open after an independent test of the probes
+
+None has a test, and no fix has been tried. The probes stay, because the wrong pass that they prevent is worse than the third row.
+
+| Engine | Result | Cause | Possible fix |
+|---|---|---|---|
+| One 500 at calibration, then a hang and a late duplicate | `pass`, in 2 of 2 runs | 500 became the expected code | Accept a code other than 404 only if several hosts return it |
+| The cells' stores resume 1 s after the window, and repeat a step 3 s later | `pass`, in one run | `awaitLiveness` waits only as long as the probe did | Wait for `redeliveryHorizon` after a slow answer |
+| Correct, with a service that takes one connection and gets it late | `runner_blocked`, in one run | Cells are calibrated after their controls | Calibrate after a cell's last experiment |
+
+The same tester noted that the frozen case of `HungServiceTest` may pass without the connection probe.

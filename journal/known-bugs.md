@@ -56,7 +56,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J14, D17 | Fixed for an engine that runs a workflow on one host. Inherent for shared queues: a correct twin has the same records | `TwinTest`, `MissingEffectClassifierTest.knownIssue*` | [any-host-excuses-abandonment](bug-any-host-excuses-abandonment.md) |
 | J15, D7, D8, J16, J17 | Fixed, except for the first race and requests of equal size. D8 is argued to be inherent. J17 is reduced: `quick` has each order twice | `RacesTest`, and its `knownIssue*` | [proven-race-misses-defect](bug-proven-race-misses-defect.md) |
 | J18, D16 | Fixed, except for ids that are derived from the step token. A fix for those broke another promise, and was undone | `ManifestContradictionTest`, and its `knownIssue*` | [ack-timeout-untested](bug-ack-timeout-untested.md) |
-| J19, D13 | Fixed, except for connections that are both short and rare | `ProxyBypassTest`, `SocketTableTest.knownIssue*` | [short-proxy-bypass](bug-short-proxy-bypass.md) |
+| J19, D13 | Fixed, except for short connections that are rare or reset | `ProxyBypassTest`, `SocketTableTest.knownIssue*` | [short-proxy-bypass](bug-short-proxy-bypass.md) |
 | J21 | Fixed; not measured at full size | `ServiceCrashTest` | [service-crash-with-stored-workflows](bug-service-crash-with-stored-workflows.md) |
 | J22, D9 to D12, D14 | Own keys and most sequences are required, and TLS is staged. D12 is fixed for certification and replay, and D14 in part. Open: D10 and J22 | `EnumeratorTest.knownIssue*` | [optional-faults](bug-optional-faults.md) |
 | J28, D53 | Not reproduced; two unbounded waits were removed | `SharedJudgeTest` | [deposed-coordinator-waits-for-workers](bug-deposed-coordinator-waits-for-workers.md) |
@@ -113,6 +113,8 @@ None has been examined further. Most come from reading.
 - `StreamSizes` is written once, but a retried publication can archive other streams.
 - The agent restarts the quiet window at 90% of `canaryLapse`, and the judge counts a hang from 100%.
 - A service's own short Unix connections could use up the pauses that would find a bypass. A host that answers 404 on a store error satisfies the probe.
+- One missing response at calibration drops a probe, as does a store that hangs while an agent is dropped. Cells with shifted clocks are never probed.
+- A long partition may count as two losses if the service's close follows the host's. `claimWaitNs` may turn a failure into a block.
 - An asynchronous outbox's messages race with a failed body, and can become required points.
 - A correct engine that commits both branches together was `blocked` as `branches-not-concurrent`, and a sharded one on `partition-recovery`.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.
