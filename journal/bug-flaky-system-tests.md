@@ -28,3 +28,25 @@ that follows its compare-and-set. When it healed, that host ran step 28, 25 ms a
 
 The replacement keeps the profile and the seed. Every other requirement must be met, and each finding must be a repeat in the load for which the engine's log, or the wait for that read, shows
 this defect. An independent review confirmed the cause from that log, and asked for the second condition. The test of `engine.yaml`, which differs only in its polling, still requires `pass`.
+
+## A count of retries that a fast machine does not reach
+
+**Found by** CI: `SlowShardTest` counted 48 retries and needed 64, on a commit that had just passed.
+
+**Cause.** The test assumed that one pause times out 64 workflows. That was written before `LoadPacer`, which starts with 16 in flight and may go down to 8. The pauses also end with the load,
+so their number depends on the machine's speed, and the load needs as little as 2.7 s. The product was right in every run.
+
+| On 3 cores | Pauses | Retries |
+|---|---|---|
+| Beside 9 busy loops | about 56 | 545 |
+| Alone | 8 | 354 |
+| Pauses limited to 2, as in a short load | 2 | 40 |
+| No pause, so only the staged faults | 0 | 18 |
+
+**Wrong guess.** Load was the suspect, but it raises the count. 3 cores cannot end the load within two pauses, so the third row imitates that.
+
+**Fix.** Seed, timing and workload are unchanged. In all three cases, every request whose connection closed before its ack must have another attempt of the same host that was acked, unless
+that host was killed. The count allowed any number to go without. With both shards paused, one such wait must outlast `ackTimeout` in the load with no fault on its host. That holds on the first three
+rows and fails on the last, whose retries the old count included.
+
+**Rejected.** Repeating the run until 64 retries have accumulated, which reruns a test until it passes.

@@ -1,16 +1,29 @@
 package dev.effectcert.system;
 
 import static dev.effectcert.system.GroundTruthComparison.assertMatchesGroundTruth;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
-import dev.effectcert.plan.Profile;
+import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.history.Recorded;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -42,19 +55,62 @@ class SlowShardTest {
         assertThat(verdict.counts().effects()).isEqualTo(verdict.counts().steps() + expectedDuplicateCount);
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).findingCount()).isEqualTo(expectedDuplicateCount);
         assertMatchesGroundTruth(output);
+        RunEvidence evidence = new RunEvidence(output);
+        assertEveryUnackedAttemptRetried(evidence);
         if (slowShardCount == 2) {
-            assertHostsRetried(new RunEvidence(output));
+            assertPauseCausedAckTimeout(evidence);
         }
     }
 
-    /** One pause of every shard times out each workflow in flight. */
-    private static void assertHostsRetried(RunEvidence evidence) {
-        Set<Attempt> earlierAttempts = new HashSet<>();
-        var retries = evidence.listEvents(
-                Attempt.class, attempt -> attempt.sender().isEngineHost() && !earlierAttempts.add(attempt));
+    /** The number of retries depends on the machine: a faster one ends the load after fewer pauses. */
+    private static void assertEveryUnackedAttemptRetried(RunEvidence evidence) {
+        Set<RecordId> unackedIds = listMissingAcks(evidence).stream()
+                .map(ack -> ack.event().attempt())
+                .collect(toSet());
+        Map<Attempt, List<RecordId>> idsByRequest = evidence.listEvents(Attempt.class, _ -> true).stream()
+                .collect(groupingBy(Recorded::event, mapping(Recorded::id, toList())));
 
-        Profile profile = evidence.plan.getProfile();
-        assertThat(retries.size())
-                .isGreaterThanOrEqualTo(profile.hosts() * profile.load().workflowsInFlightPerHost());
+        assertThat(idsByRequest.entrySet())
+                .as("requests with no acked attempt")
+                .noneMatch(request -> unackedIds.containsAll(request.getValue()));
+    }
+
+    /** Staged faults also cause retries, so a timeout during a fault of its host does not count. */
+    private static void assertPauseCausedAckTimeout(RunEvidence evidence) {
+        long ackTimeoutNs = evidence.plan.getManifest().timings().ackTimeout().toNanos();
+        long loadStartNs = evidence.getFirstTimeNs(PhaseStarted.class, started -> started.phase() == Phase.LOAD);
+
+        assertThat(listMissingAcks(evidence))
+                .as("missing acks, of which one must outlast ackTimeout in the load without a fault")
+                .anyMatch(ack -> ack.timeNs() > loadStartNs
+                        && ack.event().delayNs() >= ackTimeoutNs
+                        && !overlapsFault(evidence, ack));
+    }
+
+    /** Omits killed hosts, which cannot retry. */
+    private static List<Recorded<AckAnomaly>> listMissingAcks(RunEvidence evidence) {
+        Set<Sender> exitedSenders = evidence.listEvents(HostExited.class, _ -> true).stream()
+                .map(exit -> exit.event().sender())
+                .collect(toSet());
+        return evidence.listEvents(
+                AckAnomaly.class,
+                ack -> ack.outcome() == AckOutcome.CONNECTION_CLOSED
+                        && ack.sender().isEngineHost()
+                        && !exitedSenders.contains(ack.sender()));
+    }
+
+    private static boolean overlapsFault(RunEvidence evidence, Recorded<AckAnomaly> ack) {
+        long readNs = ack.timeNs() - ack.event().delayNs();
+        Set<Integer> healedFaults = evidence.listEvents(FaultHealed.class, _ -> true).stream()
+                .filter(healed -> healed.timeNs() < readNs)
+                .map(healed -> healed.event().fault())
+                .collect(toSet());
+        return evidence
+                .listEvents(
+                        FaultStarted.class,
+                        started -> started.targets().contains(ack.event().sender()))
+                .stream()
+                .anyMatch(started -> started.timeNs() < ack.timeNs()
+                        && !healedFaults.contains(started.event().fault()));
     }
 }
