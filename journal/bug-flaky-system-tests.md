@@ -50,3 +50,16 @@ that host was killed. The count allowed any number to go without. With both shar
 rows and fails on the last, whose retries the old count included.
 
 **Rejected.** Repeating the run until 64 retries have accumulated, which reruns a test until it passes.
+
+## Unit tests that the system tests starved (J29)
+
+**Found by** comparing each test's time in a passing CI run with its timeout. `LinkProxyTest.shouldResetTheHostWhenTheServiceResetsOrIsDown` took 43 of its 60 s there, and takes 2 s alone.
+
+**Cause.** Linux divides processor time among sessions. The whole unit suite, with its compilers, up to 16 test JVMs and the registry's members, was one session beside more than a hundred
+of the system tests. On 3 cores, with 9 busy loops in sessions of their own and 3 in the test's, that case timed out. The suite also has about 50 waits with Awaitility's default of 10 s.
+
+**Fix.** `scripts/test` runs the suites in turn on every machine. No test, limit or workload changed.
+
+**Rejected.** A session for each test JVM: beside 12 busy loops the case still took 41 s. Longer timeouts would change the tests' limits.
+
+**Cost.** CI takes longer by the unit suite's time, which was 15 minutes while it was starved.
