@@ -31,8 +31,13 @@ final class Broadcast<T> {
             return false;
         }
         scheduler.awaitCompletion(CompletableFuture.anyOf(outstanding.values().toArray(CompletableFuture<?>[]::new)));
-        outstanding.entrySet().removeIf(entry -> collectCall(entry.getKey(), entry.getValue()));
+        collectEndedCalls();
         return true;
+    }
+
+    /** Does not block. */
+    void collectEndedCalls() {
+        outstanding.entrySet().removeIf(entry -> collectCall(entry.getKey(), entry.getValue()));
     }
 
     /** Returns the collected responses by replica index. */

@@ -12,8 +12,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,12 +25,16 @@ import java.util.function.Predicate;
 
 /** Assembles one stream from the ranges that its replicas hold, and verifies each batch. Blocking; not thread-safe. */
 final class StreamReader {
+    private static final Duration SLOW_READ_THRESHOLD = Duration.ofMillis(200);
+
     private final Scheduler scheduler;
     private final List<? extends ReplicaApi> replicas;
     private final StreamKey key;
     private final Predicate<HashChain> isComplete;
     private final BatchSink sink;
     private final HashChain chain;
+    /** By replica index, the duration of the last read if it was slow. */
+    private final Map<Integer, Long> slowReadsNs = new HashMap<>();
 
     StreamReader(
             Scheduler scheduler,
@@ -70,13 +77,17 @@ final class StreamReader {
         Set<Integer> failedReplicas = new HashSet<>();
         boolean allCallsEnded = false;
         while (!isComplete.test(chain)) {
+            states.collectEndedCalls();
             Optional<Integer> source = listSources(states.getResponses(), allCallsEnded).stream()
                     .filter(index -> !failedReplicas.contains(index))
-                    .findFirst();
+                    .min(Comparator.comparingLong(index -> slowReadsNs.getOrDefault(index, 0L)));
             if (source.isPresent()) {
+                long startNs = scheduler.getNanoTime();
                 if (!readFromReplica(replicas.get(source.get()))) {
                     failedReplicas.add(source.get());
                 }
+                long durationNs = scheduler.getNanoTime() - startNs;
+                slowReadsNs.put(source.get(), durationNs < SLOW_READ_THRESHOLD.toNanos() ? 0 : durationNs);
             } else if (allCallsEnded) {
                 return failedReplicas.isEmpty() && states.getResponses().size() == replicas.size();
             } else {

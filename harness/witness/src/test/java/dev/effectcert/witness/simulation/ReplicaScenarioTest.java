@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.witness.reader.ShardClient;
 import dev.effectcert.witness.replica.ReplicaState;
+import dev.effectcert.witness.rpc.ReplicaApi;
 import dev.effectcert.witness.rpc.StreamKey;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleavings that random faults rarely produce. */
 class ReplicaScenarioTest {
@@ -141,6 +148,35 @@ class ReplicaScenarioTest {
 
         assertThat(node.replica.getState()).isEqualTo(ReplicaState.CURRENT);
         assertThat(node.disk.readBytes(name, 2 << 20, 1)).isEqualTo(intact);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void shouldReadOnlyOnceFromASlowReplica(int slowIndex) throws IOException {
+        cluster.clock.runFor(SECOND_NS);
+        while (cluster.nodes.getFirst().replica.describeStream(KEY).resultNow().ranges().stream()
+                .noneMatch(range -> range.end() > 3 << 20)) {
+            IntStream.range(0, 1000).forEach(_ -> lane.appendRecord());
+            cluster.clock.runFor(SECOND_NS / 10);
+        }
+        StreamSeal seal = cluster.createClient(0).recoverStream(KEY);
+        SimulatedProcess coordinator = new SimulatedProcess("coordinator", cluster.clock);
+        List<ReplicaApi> links = new ArrayList<>(cluster.createLinks(coordinator, 0));
+        AtomicInteger slowReadCount = new AtomicInteger();
+        links.set(slowIndex, (ReplicaApi) Proxy.newProxyInstance(
+                ReplicaApi.class.getClassLoader(), new Class<?>[] {ReplicaApi.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("readBatches")) {
+                        slowReadCount.incrementAndGet();
+                        cluster.clock.runFor(4 * SECOND_NS);
+                    }
+                    return method.invoke(cluster.nodes.get(slowIndex).replica, arguments);
+                }));
+
+        StreamSeal copied =
+                new ShardClient(coordinator, links, Duration.ofSeconds(30)).copyStream(KEY.runId(), seal, _ -> {});
+
+        assertThat(copied).isEqualTo(seal);
+        assertThat(slowReadCount).hasValueLessThanOrEqualTo(1);
     }
 
     private List<EvidenceRecord> recoverRecords() throws IOException {
