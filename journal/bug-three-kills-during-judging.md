@@ -18,4 +18,9 @@ Any other unfinished attempt is an interruption, and 20 of those in a row are al
 
 **Tests.** `CoordinatorTakeoverTest.shouldPassAlthoughThreeCoordinatorsAreLostWhileJudging`, `MemoryMonitorTest`, `RunWorkerTest.shouldBoundAttemptsThatEndWithoutARecord`.
 
-**Cost.** A crash that comes before its record, such as one allocation of over half of the heap, can end 20 coordinators instead of 3. Three kills of a judgment that does use half of the heap still count as crashes.
+## Judgments that use over half of the heap
+
+Half of the heap was no sign of a crash: such a judgment fits, and three kills still blocked its run. The shortage is now recorded at the limit where `HeapLimitedEvidence` would end the judgment anyway, 85% live after a
+collection, or when the machine has below 512 MiB left. The test is `MemoryMonitorTest.shouldReportAFullHeapButNotGarbageOrWorkThatFits`.
+
+**Cost.** A crash that comes before its record, such as one allocation of over 15% of the heap, can end 20 coordinators instead of 3. That costs the lab time, where the earlier threshold cost a run its outcome.

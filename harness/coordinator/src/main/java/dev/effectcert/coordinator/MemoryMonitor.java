@@ -1,8 +1,5 @@
 package dev.effectcert.coordinator;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -11,10 +8,11 @@ import java.util.function.LongSupplier;
 
 /**
  * Reports once that this process may run out of memory. Neither the JVM nor the kernel lets it record that afterwards, so the
- * report comes while half of the memory is left.
+ * report comes shortly before. A process that is killed after it counts as crashed, so it must not come while the work still fits.
  */
 public final class MemoryMonitor implements AutoCloseable {
     private static final long POLL_INTERVAL_MS = 20;
+    private static final long MIN_AVAILABLE_BYTES = 512L << 20;
 
     private final CountDownLatch closed = new CountDownLatch(1);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
@@ -23,7 +21,7 @@ public final class MemoryMonitor implements AutoCloseable {
     /** An exception of {@code shortageListener} is ignored. */
     MemoryMonitor(LongSupplier availableBytes, Runnable shortageListener) {
         var _ = executor.submit(() -> {
-            while (!isHeapLow() && !isMachineMemoryLow(availableBytes.getAsLong())) {
+            while (!HeapLimitedEvidence.isHeapFull() && !isMachineMemoryLow(availableBytes.getAsLong())) {
                 if (closed.await(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
                     return false;
                 }
@@ -40,18 +38,10 @@ public final class MemoryMonitor implements AutoCloseable {
         executor.close();
     }
 
-    /** Only the old generation supports a usage threshold. The others hold mostly garbage. */
-    private static boolean isHeapLow() {
-        return ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
-                .map(MemoryPoolMXBean::getUsage)
-                .anyMatch(usage -> usage.getUsed() > usage.getMax() / 2);
-    }
-
-    /** Returns whether the machine would run out before the used heap has doubled or reached its limit. */
+    /** Returns whether the machine is nearly full, and would run out before the used heap has doubled or reached its limit. */
     static boolean isMachineMemoryLow(long availableBytes) {
         Runtime runtime = Runtime.getRuntime();
         long usedBytes = runtime.totalMemory() - runtime.freeMemory();
-        return availableBytes < Math.min(usedBytes, runtime.maxMemory() - usedBytes);
+        return availableBytes < Math.min(MIN_AVAILABLE_BYTES, Math.min(usedBytes, runtime.maxMemory() - usedBytes));
     }
 }

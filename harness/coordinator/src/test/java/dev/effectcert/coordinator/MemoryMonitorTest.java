@@ -3,7 +3,9 @@ package dev.effectcert.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.ref.Reference;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -12,10 +14,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryMonitorTest {
     @Test
-    void shouldReportRetainedMemoryButNotGarbage() throws Exception {
+    void shouldReportAFullHeapButNotGarbageOrWorkThatFits() throws Exception {
         Process process = TestProcesses.startJvm(GrowingHeap.class);
 
-        assertThat(process.inputReader().lines()).endsWith("garbage false", "retained true");
+        assertThat(process.inputReader().lines()).endsWith("garbage false", "over half false", "full true");
     }
 
     @ParameterizedTest
@@ -30,6 +32,7 @@ class MemoryMonitorTest {
 
         static void main() throws InterruptedException {
             byte[][] blocks = new byte[5000][];
+            List<byte[][]> extraBlocks = new ArrayList<>();
             CountDownLatch reported = new CountDownLatch(1);
             try (MemoryMonitor _ = new MemoryMonitor(() -> Long.MAX_VALUE, reported::countDown)) {
 
@@ -39,9 +42,16 @@ class MemoryMonitorTest {
                 System.out.println("garbage " + reported.await(200, TimeUnit.MILLISECONDS));
                 Arrays.setAll(blocks, _ -> new byte[16 << 10]);
                 System.gc();
-                System.out.println("retained " + reported.await(1, TimeUnit.MINUTES));
+                System.out.println("over half " + reported.await(200, TimeUnit.MILLISECONDS));
+                Runtime runtime = Runtime.getRuntime();
+                while (runtime.totalMemory() - runtime.freeMemory() < 0.91 * runtime.maxMemory()) {
+                    extraBlocks.add(new byte[64][16 << 10]);
+                    System.gc();
+                }
+                System.out.println("full " + reported.await(1, TimeUnit.MINUTES));
             } finally {
                 Reference.reachabilityFence(blocks);
+                Reference.reachabilityFence(extraBlocks);
             }
         }
     }
