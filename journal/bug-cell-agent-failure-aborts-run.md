@@ -42,3 +42,10 @@ No agent was dropped then, because the hosts that would repeat its experiments a
 
 It is now dropped without a repetition, and the others seal. Their failures stand (`CellAgentFaultTest.shouldFailEndlessRedeliveryAlthoughTheAgentIsLostAtTheDrainDeadline`).
 A run that would be `blocked` is still `runner_blocked` and rerun, rightly: the lost records may have held a failure.
+
+## An outage between two coordinators
+
+**Found by** a reading of the code. Only a coordinator that was polling noticed such an agent's pause. One that ended before the successor's first poll left the agent in the run, with its expired waits.
+
+The agent now remembers a pause of `barrierTimeout`, or such an outage of the witness while no coordinator polls, and reports it at each poll (`OutageDetector`). It records no failure, which would deny a pass if the seal were committed before the drop.
+The quiet phase is exempt, since no experiment runs in it. The tests are `OutageDetectorTest` and `CellAgentFaultTest.shouldDropAgentThatWasPausedBetweenTwoCoordinators`.

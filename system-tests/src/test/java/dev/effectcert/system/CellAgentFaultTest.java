@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
@@ -97,6 +98,25 @@ class CellAgentFaultTest {
             assertThat(stages.stream().dropWhile(stage -> !stage.equals("quiet")))
                     .as("a drop in the quiet phase repeats earlier stages")
                     .doesNotContain("healing", "experiments");
+            assertThat(Bundle.open(output.resolve("evidence")).listCompleteSeals())
+                    .extracting(seal -> seal.stream().agent())
+                    .containsExactly(0);
+        }
+    }
+
+    @Test
+    void shouldDropAgentThatWasPausedBetweenTwoCoordinators() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("out"));
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration(EXPERIMENT_PROFILE);
+            CoordinatorTakeoverTest.crashInStage(lab, run, output, "controls");
+            lab.signalSecondAgent("STOP");
+            Thread.sleep(run.description().profile().windows().barrierTimeout().multipliedBy(2));
+            lab.signalSecondAgent("CONT");
+
+            Verdict verdict = lab.takeOverRun(run, output, _ -> {}).executeRun().verdict();
+
+            assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
             assertThat(Bundle.open(output.resolve("evidence")).listCompleteSeals())
                     .extracting(seal -> seal.stream().agent())
                     .containsExactly(0);

@@ -234,7 +234,7 @@ class CoordinatorTakeoverTest {
         }
     }
 
-    private static void crashInStage(DaemonLab lab, RunRegistration run, Path output, String stage) {
+    static void crashInStage(DaemonLab lab, RunRegistration run, Path output, String stage) {
         try (RunExecution execution = lab.takeOverRun(run, output, createCrashingListener(stage))) {
             assertThatThrownBy(execution::executeRun).hasMessage("crash in " + stage);
         }

@@ -71,6 +71,7 @@ final class RunSession implements AutoCloseable {
     private final Experiments experiments;
     private final PhaseRunner runner;
     private final PhaseQueue phases;
+    private final OutageDetector outages;
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private volatile @Nullable Failure failure;
 
@@ -134,6 +135,18 @@ final class RunSession implements AutoCloseable {
         tasks.startTask(() -> EventLoopProbe.recordStalls(eventLoops, plan.getStallThreshold(), gateway.getRecorder()));
         tasks.startTask(() -> DiskProbe.recordStalls(
                 runDirectory, plan.getStallThreshold(), gateway.getRecorder(), this::checkDiskStall));
+        outages = new OutageDetector(
+                assignment.agentIndex(),
+                run.profile().windows().barrierTimeout(),
+                gateway.getRecorder().getTimeNs());
+        if (run.isCellAgent(assignment.agentIndex())) {
+            tasks.startTask(() -> {
+                while (true) {
+                    sampleOutages();
+                    Waits.sleepFor(OutageDetector.SAMPLE_INTERVAL);
+                }
+            });
+        }
     }
 
     Assignment getAssignment() {
@@ -181,7 +194,18 @@ final class RunSession implements AutoCloseable {
     }
 
     Progress pollProgress(@Nullable ClockMarker previousPoll) {
-        return phases.pollProgress(previousPoll, findFailure());
+        sampleOutages();
+        // It is not recorded as a HarnessFailed, which would deny a pass if the seal is committed before the drop.
+        Failure outage = outages.recordPoll(gateway.getRecorder().getTimeNs());
+        Failure recorded = findFailure();
+        return phases.pollProgress(previousPoll, recorded != null ? recorded : outage);
+    }
+
+    private void sampleOutages() {
+        outages.recordSample(
+                gateway.getRecorder().getTimeNs(),
+                Duration.ofMillis(gateway.getCounters().storageDelayMs()),
+                assignment.run().isCellAgent(assignment.agentIndex()) && phases.getPhase() != Phase.QUIET);
     }
 
     /** No run with a {@link HarnessFailed} record can pass, so the coordinator aborts it, whichever part recorded that. */
