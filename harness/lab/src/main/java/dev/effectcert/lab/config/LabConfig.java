@@ -3,7 +3,9 @@ package dev.effectcert.lab.config;
 import dev.effectcert.supervisor.sandbox.IsolationConfig;
 import dev.effectcert.transport.Address;
 import dev.effectcert.witness.WitnessTopology;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,25 @@ public record LabConfig(
         return coordinators.stream()
                 .map(node -> URI.create((tls ? "https://" : "http://") + node.apiAddress()))
                 .toList();
+    }
+
+    /**
+     * Returns where the node at {@code address} listens. Many machines resolve their own name to a loopback address, such as Debian's
+     * 127.0.1.1, which nodes on other machines cannot reach. Such a node listens on every interface.
+     */
+    public Address resolveListenAddress(Address address) {
+        boolean needsWildcard = !address.isLoopback()
+                && resolvesToLoopback(address)
+                && !listAddresses(listNodes()).stream().allMatch(LabConfig::resolvesToLoopback);
+        return needsWildcard ? new Address("0.0.0.0", address.port()) : address;
+    }
+
+    private static boolean resolvesToLoopback(Address address) {
+        try {
+            return Stream.of(InetAddress.getAllByName(address.host())).anyMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException _) {
+            return false;
+        }
     }
 
     public static List<Address> listAddresses(List<? extends NodeConfig> nodes) {

@@ -47,7 +47,12 @@ public final class AgentDaemon {
                         new ArchiveStore(vertx, credentials, lab.config().listRegistryMembers());
                 RunDirectories runs = new RunDirectories(directory, archives);
                 AgentServer server = new AgentServer(
-                        vertx, credentials, node.address(), runs.getRunsDirectory(), isolation, node.maxCellsPerRun());
+                        vertx,
+                        credentials,
+                        lab.config().resolveListenAddress(node.address()),
+                        runs.getRunsDirectory(),
+                        isolation,
+                        node.maxCellsPerRun());
                 DiskMonitor disk =
                         new DiskMonitor(directory, lab.config().limits().outageTimeout(), cause -> {
                             if (!isolation.reclaimDiskSpace(directory, NodeHealth.MIN_FREE_DISK_BYTES)) {

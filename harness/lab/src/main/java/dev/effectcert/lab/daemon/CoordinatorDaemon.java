@@ -78,8 +78,14 @@ public final class CoordinatorDaemon {
                             scratchDirectory),
                     disk);
             try (JsonClient probeClient = new JsonClient(vertx, credentials);
-                    JsonServer server = new JsonServer(vertx, credentials, node.address());
-                    ApiServer api = new ApiServer(vertx, credentials, node.apiAddress(), credentialFiles, lease)) {
+                    JsonServer server =
+                            new JsonServer(vertx, credentials, config.resolveListenAddress(node.address()));
+                    ApiServer api = new ApiServer(
+                            vertx,
+                            credentials,
+                            config.resolveListenAddress(node.apiAddress()),
+                            credentialFiles,
+                            lease)) {
                 ReceiptDirectory.addRoutes(server, directory);
                 PartitionDetector.addRoutes(server, probeClient, config);
                 NodeEndpoints.addRoutes(

@@ -49,7 +49,8 @@ public final class WitnessDaemon {
         boolean isMember = index < members.size();
         Vertx vertx = VertxRuntime.createVertx(EVENT_LOOP_COUNT);
         try (JsonClient relayClient = new JsonClient(vertx, credentials);
-                JsonServer server = new JsonServer(vertx, credentials, node.address());
+                JsonServer server =
+                        new JsonServer(vertx, credentials, lab.config().resolveListenAddress(node.address()));
                 WitnessNode replica =
                         WitnessNode.start(vertx, credentials, server, topology, index, directory.resolve("evidence"));
                 RegistryMember member = isMember

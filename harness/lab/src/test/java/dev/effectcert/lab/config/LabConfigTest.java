@@ -65,6 +65,23 @@ class LabConfigTest {
         assertThatThrownBy(() -> LabFile.loadFile(file)).hasMessageContaining("must be on different machines");
     }
 
+    /** The JDK resolves 127.257 to 127.0.1.1 without a lookup, and the config treats it as a name. */
+    @ParameterizedTest
+    @CsvSource({
+        "127.257, 192.0.2.1, 0.0.0.0",
+        "127.257, 127.0.0.1, 127.257",
+        "127.0.1.1, 192.0.2.1, 127.0.1.1",
+        "192.0.2.2, 192.0.2.1, 192.0.2.2"
+    })
+    void shouldListenOnEveryInterfaceOnlyIfOwnNameIsLoopbackAndAPeerIsRemote(
+            String ownHost, String peerHost, String expectedHost) throws IOException {
+        LabConfig config = LabFile.loadFile(
+                        writeConfig(CONFIG.replace("127.0.0.1:7100", peerHost + ":7100") + "tls: true"))
+                .config();
+
+        assertThat(config.resolveListenAddress(new Address(ownHost, 7000))).isEqualTo(new Address(expectedHost, 7000));
+    }
+
     @Test
     void shouldMergeLimitsWithDefaults() throws IOException {
         LabLimits limits = LabFile.loadFile(writeConfig(CONFIG + "limits: {lease-timeout: 3s}"))
