@@ -14,4 +14,20 @@ The first version asked the standby only directly. An independent test cut that 
 
 **Test.** `LabCoordinatorFaultTest.shouldHandTheLeaseOnlyToAStandbyThatReachesMoreNodes`.
 
-**Cost.** One more health request to each agent and witness every 500 ms during such an outage. The detection takes up to 10 s, so a shorter `outageTimeout` aborts the run first. Two coordinators that reach different agents do not hand over.
+**Cost.** One more health request to each agent and witness every 500 ms during such an outage. The detection takes up to 10 s, so a shorter `outageTimeout` aborts the run first.
+
+## Coordinators that reach different agents
+
+Neither set was larger, so a run was aborted although the standby reached all that it used. The shards and the agents with hosts are now compared first, and the other agents only if those are equal
+(`LabPartitionTest.shouldHandTheLeaseToTheCoordinatorThatReachesTheAgentInUse`).
+
+**What remains.** If each coordinator lacks an agent that is in use, a handover would only abort other runs. The active one keeps the lease, and the runs on the agent that it lacks are `runner_blocked` and rerun
+(`LabPartitionTest.knownIssueRunIsAbortedIfNoCoordinatorReachesAllAgentsInUse`). A fix would relay every call and download through another node, and was not built.
+
+## An API port that alone is unreachable
+
+**Found by** a reading of the code. With that port's packets dropped, the coordinator kept renewing its lease, and no client was served.
+
+Every 2 s it now asks each healthy standby to connect to its API. After five failures in a row it hands over, if it reaches that standby's API and the standby reaches all of its nodes.
+So a firewall that hides both APIs from the other coordinator causes no handover. The test is `LabPartitionTest.shouldHandTheLeaseToAStandbyIfOnlyTheApiIsUnreachable`.
+The cost is a TLS handshake for each probe. No node can see a fault that affects only the clients' network.

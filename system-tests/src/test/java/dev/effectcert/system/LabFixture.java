@@ -48,11 +48,12 @@ final class LabFixture implements AutoCloseable {
     static final List<String> SECOND_SHARD = List.of("witness-3", "witness-4", "witness-5");
     static final List<String> COORDINATORS = List.of("coordinator-0", "coordinator-1");
     static final String AGENT = "agent-0";
+    static final String SECOND_AGENT = "agent-1";
 
     final Path directory;
     final LabClient client;
     private final List<PortReservation> ports =
-            Stream.generate(PortReservation::reserve).limit(11).toList();
+            Stream.generate(PortReservation::reserve).limit(12).toList();
     private final Map<String, CommandProcess> nodes = new LinkedHashMap<>();
 
     private final Map<String, Integer> logOffsets = new HashMap<>();
@@ -109,8 +110,21 @@ final class LabFixture implements AutoCloseable {
             shard.append(
                     "      - {name: %s, address: \"127.0.0.1:%s\", dataDirectory: %s}\n".formatted(name, port, name));
         }
+        editConfig("agents:", shard + "agents:");
+    }
+
+    /** Adds {@link #SECOND_AGENT} to the config. The caller starts it. */
+    void addSecondAgent() throws Exception {
+        editConfig(
+                "coordinators:",
+                "  - {name: agent-1, address: \"127.0.0.1:%s\", dataDirectory: agent-1, maxHosts: 8}\ncoordinators:"
+                        .formatted(ports.get(8).getPort()));
+    }
+
+    /** Replaces each match of {@code regex} in the config, and generates the missing credentials. */
+    void editConfig(String regex, String replacement) throws Exception {
         Path config = directory.resolve("lab.yaml");
-        Files.writeString(config, Files.readString(config).replace("agents:", shard + "agents:"));
+        Files.writeString(config, Files.readString(config).replaceAll(regex, replacement));
         CommandProcess.runCommand(directory, "lab credentials --config lab.yaml", 0);
     }
 

@@ -116,7 +116,7 @@ public final class LeaderElection {
                     return;
                 }
                 if (lab.isPartitioned()) {
-                    LOG.warn("{} ends epoch {}, because a standby reaches more nodes", setup.name(), epoch);
+                    LOG.warn("{} ends epoch {}, because a standby reaches more nodes or clients", setup.name(), epoch);
                     lastYieldedEpoch = epoch + setup.config().coordinators().size() - 2;
                     return;
                 }

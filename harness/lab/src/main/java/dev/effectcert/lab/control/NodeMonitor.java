@@ -27,7 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,6 +112,14 @@ final class NodeMonitor implements AutoCloseable {
         return config.coordinators().stream()
                 .filter(node ->
                         !node.name().equals(activeName) && getHealth(node).healthy());
+    }
+
+    /** Lists the agents whose loss aborts no run now. */
+    Set<String> listAgentsWithoutHosts() {
+        return config.agents().stream()
+                .map(NodeConfig::name)
+                .filter(name -> store.listRunsOnAgents().allMatch(run -> run.countHostsOn(name) == 0))
+                .collect(Collectors.toSet());
     }
 
     boolean hasHungDisk(Address agent) {

@@ -10,14 +10,19 @@ import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
 import dev.effectcert.transport.NoResponseException;
+import dev.effectcert.transport.VertxRuntime;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +44,12 @@ public final class PartitionDetector implements AutoCloseable {
     private static final Endpoint<String, String[]> RELAY_PROBE =
             new Endpoint<>("/coordinator/v1/relay-probe", String.class, String[].class);
 
+    /** Takes the name of a coordinator, and returns whether its API responds to the callee. */
+    private static final Endpoint<String, Boolean> PROBE_API =
+            new Endpoint<>("/coordinator/v1/probe-api", String.class, Boolean.class);
+
+    private static final Duration API_CHECK_INTERVAL = Duration.ofSeconds(2);
+    private static final int MAX_API_FAILURE_COUNT = 5;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -46,7 +57,8 @@ public final class PartitionDetector implements AutoCloseable {
     private final String coordinatorName;
     private final NodeMonitor nodes;
     private final JsonClient client;
-    private final PeriodicTask task;
+    private final List<PeriodicTask> tasks;
+    private final AtomicInteger apiFailureCount = new AtomicInteger();
     private volatile boolean isPartitioned;
 
     /** Takes ownership of {@code client}. */
@@ -55,11 +67,17 @@ public final class PartitionDetector implements AutoCloseable {
         this.coordinatorName = coordinatorName;
         this.nodes = nodes;
         this.client = client;
-        task = new PeriodicTask("partition-check", CHECK_INTERVAL, this::checkNodes);
+        tasks = List.of(
+                new PeriodicTask("partition-check", CHECK_INTERVAL, this::checkNodes),
+                new PeriodicTask("api-check", API_CHECK_INTERVAL, this::checkApi));
     }
 
     public static void addRoutes(JsonServer server, JsonClient client, LabConfig config) {
         server.addRoute(PROBE_NODES, _ -> probeNodes(client, config).toArray(String[]::new));
+        server.addRoute(
+                PROBE_API,
+                name -> config.coordinators().stream()
+                        .anyMatch(node -> node.name().equals(name) && probeApi(client, node)));
     }
 
     /** Lets a witness pass a probe to a standby that is behind the same partition as the nodes in question. */
@@ -74,14 +92,14 @@ public final class PartitionDetector implements AutoCloseable {
                         .toArray(String[]::new));
     }
 
-    /** Returns whether a healthy standby reaches more agents and shards than this coordinator, and all that this one does. */
+    /** Returns whether a healthy standby reaches more of what the runs need, or as much and has the only reachable API of the two. */
     boolean isPartitioned() {
-        return isPartitioned;
+        return isPartitioned || apiFailureCount.get() >= MAX_API_FAILURE_COUNT;
     }
 
     @Override
     public void close() {
-        task.close();
+        tasks.forEach(PeriodicTask::close);
         client.close();
     }
 
@@ -97,7 +115,30 @@ public final class PartitionDetector implements AutoCloseable {
                                 .anyMatch(standby -> reachesMore(standby, polledTargets));
     }
 
-    /** Only a strict superset counts, so that two coordinators never hand the lease back and forth. */
+    private void checkApi() {
+        if (nodes.listHealthyStandbys(coordinatorName).anyMatch(this::hasOnlyReachableApi)) {
+            apiFailureCount.incrementAndGet();
+            LOG.warn("A healthy standby cannot reach the apiAddress of {}", coordinatorName);
+        } else {
+            apiFailureCount.set(0);
+        }
+    }
+
+    /** The runs come first, so a standby that reaches fewer nodes does not count. */
+    private boolean hasOnlyReachableApi(NodeConfig.Coordinator standby) {
+        try {
+            return !client.callEndpoint(standby.address(), PROBE_API, coordinatorName, PROBE_TIMEOUT.multipliedBy(2))
+                    && probeApi(client, standby)
+                    && listTargets(listReachedNodes(standby)).containsAll(listTargets(probeNodes(client, config)));
+        } catch (NoResponseException | HttpStatusException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Only a strict superset counts, so that two coordinators never hand the lease back and forth: that of the targets which are in use
+     * or, if those are equal, of all targets.
+     */
     private boolean reachesMore(NodeConfig standby, Set<String> polledTargets) {
         Set<String> standbyTargets;
         try {
@@ -110,9 +151,15 @@ public final class PartitionDetector implements AutoCloseable {
         }
         // Probed again, because a node may have started since its last poll.
         Set<String> ownTargets = listTargets(probeNodes(client, config));
-        boolean reachesMore = standbyTargets.containsAll(ownTargets)
-                && standbyTargets.stream()
-                        .anyMatch(target -> !polledTargets.contains(target) && !ownTargets.contains(target));
+        Set<String> gainedTargets = new HashSet<>(standbyTargets);
+        gainedTargets.removeAll(polledTargets);
+        gainedTargets.removeAll(ownTargets);
+        Set<String> lostTargets = new HashSet<>(ownTargets);
+        lostTargets.removeAll(standbyTargets);
+        Set<String> idleAgents = nodes.listAgentsWithoutHosts();
+        boolean reachesMore = lostTargets.isEmpty()
+                ? !gainedTargets.isEmpty()
+                : idleAgents.containsAll(lostTargets) && !idleAgents.containsAll(gainedTargets);
         if (reachesMore) {
             LOG.warn("{} reaches {}, and {} only {}", standby.name(), standbyTargets, coordinatorName, ownTargets);
         }
@@ -147,6 +194,19 @@ public final class PartitionDetector implements AutoCloseable {
                 .mapToObj(index -> "shard " + index);
         return Stream.concat(config.agents().stream().map(NodeConfig::name).filter(nodeNames::contains), shards)
                 .collect(Collectors.toSet());
+    }
+
+    /** Any response counts. Each probe opens a connection, as a client would, since a firewall may spare an established one. */
+    private static boolean probeApi(JsonClient client, NodeConfig.Coordinator node) {
+        return VertxRuntime.awaitResult(client.sendRequest(
+                        node.apiAddress(),
+                        HttpMethod.GET,
+                        "/api/v1",
+                        PROBE_TIMEOUT,
+                        request -> request.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
+                                .send()
+                                .map(true))
+                .otherwise(false));
     }
 
     private static Set<String> probeNodes(JsonClient client, LabConfig config) {

@@ -1,0 +1,117 @@
+package dev.effectcert.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.effectcert.lab.api.Build;
+import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.RunRequest;
+import dev.effectcert.verdict.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class LabPartitionTest {
+    private static final List<String> AGENTS = List.of(LabFixture.AGENT, LabFixture.SECOND_AGENT);
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void shouldHandTheLeaseToAStandbyIfOnlyTheApiIsUnreachable() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "", Duration.ofSeconds(10))) {
+            for (String name : List.of("witness-0", "witness-1", "witness-2", "coordinator-0")) {
+                lab.startNode(name);
+            }
+            lab.client.getLab();
+            // The standby has a wrong apiAddress for the first coordinator.
+            Files.writeString(
+                    directory.resolve("partitioned.yaml"),
+                    Files.readString(directory.resolve("lab.yaml")).replaceFirst("(apiAddress: \"127.0.0).1", "$1.2"));
+
+            lab.startNode("coordinator-1", List.of("sh", "-c", "exec \"$0\" $1 $2 $3 $4 partitioned.yaml"));
+
+            LabFixture.waitUntil(
+                    "the handover", () -> lab.client.getLab().coordinator().equals("coordinator-1"));
+        }
+    }
+
+    @Test
+    void shouldHandTheLeaseToTheCoordinatorThatReachesTheAgentInUse() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 10m", Duration.ofSeconds(10))) {
+            String runId = startRunAndSplitAgents(lab, 8);
+
+            assertThat(lab.awaitStage(runId, "controls")).isEqualTo("coordinator-1");
+        }
+    }
+
+    /** No coordinator relays another's calls to an agent. */
+    @Test
+    void knownIssueRunIsAbortedIfNoCoordinatorReachesAllAgentsInUse() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 30s", Duration.ofSeconds(10))) {
+            String runId = startRunAndSplitAgents(lab, 4);
+
+            LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).completion() != null);
+
+            Completion completion = lab.client.getRun(runId).completion();
+            assertThatThrownBy(() -> assertThat(completion.outcome()).isEqualTo(Outcome.PASS))
+                    .isInstanceOf(AssertionError.class);
+            assertThat(completion.abortCause()).contains("did not answer");
+        }
+    }
+
+    /** Leaves the active coordinator cut off from one agent of the run, and the standby from the other agent. */
+    private String startRunAndSplitAgents(LabFixture lab, int maxHosts) throws Exception {
+        lab.addSecondAgent();
+        for (String agent : AGENTS) {
+            Files.delete(directory.resolve("credentials/nodes/" + agent + ".crt"));
+            Files.delete(directory.resolve("credentials/nodes/" + agent + ".key"));
+        }
+        lab.editConfig(
+                "(agent-.), address: \"127.0.0.1(.*)maxHosts: 8", "$1, address: \"$1.test$2maxHosts: " + maxHosts);
+        for (String name : List.of("witness-0", "witness-1", "witness-2", "agent-0", "agent-1", "coordinator-0")) {
+            startNode(lab, name, _ -> true);
+        }
+        Build build =
+                lab.client.uploadBuild(CommandProcess.LAUNCHER.resolveSibling("engines/variants/unmodified.yaml"));
+        String runId = lab.client
+                .submitRun(new RunRequest(
+                        build.buildId(), null, "{extends: quick, races: {widths: {2: 1, 4: 1}}}", 7L, "key"))
+                .runId();
+        LabFixture.waitUntil(
+                "stage services",
+                () -> lab.getNode("coordinator-0").readStderr().contains("is in stage services"));
+        String usedAgent =
+                Collections.min(lab.client.getRun(runId).hostsByAgent().keySet());
+        lab.killNode("coordinator-0");
+        startNode(lab, "coordinator-0", agent -> !agent.equals(usedAgent));
+        lab.client.getLab();
+        startNode(lab, "coordinator-1", usedAgent::equals);
+        return runId;
+    }
+
+    /** The node's own hosts file has a wrong address for each agent that it must not reach. */
+    private void startNode(LabFixture lab, String name, Predicate<String> reachesAgent) throws IOException {
+        Path hosts = Files.write(
+                directory.resolve(name + ".hosts"),
+                AGENTS.stream()
+                        .map(agent -> (reachesAgent.test(agent) ? "127.0.0.1 " : "127.0.0.2 ") + agent + ".test")
+                        .toList());
+        lab.startNode(
+                name,
+                List.of(
+                        "sh",
+                        "-c",
+                        "EFFECTCERT_JAVA_OPTIONS=\"$EFFECTCERT_JAVA_OPTIONS -Dvertx.disableDnsResolver=true -Djdk.net.hosts.file=$0\" exec \"$@\"",
+                        hosts.toString()));
+    }
+}
