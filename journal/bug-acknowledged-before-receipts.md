@@ -12,3 +12,9 @@ Waiting for every node was rejected, since one hung disk would add 5 s to each r
 **Test.** `LabRollbackTest.shouldStoreReceiptsBeforeAcknowledgingAndRepeatALostPurge`.
 
 **Cost.** Two calls and an fsync in each such request. If no node can store the receipt, the response is 503 although the registry has the change.
+
+## A finished run
+
+The same task copied the receipt that a run has finished, so a client could see that state, and a restore could then take the reports back unnoticed.
+Every response that shows a finished run, or serves its files, now waits for that receipt, once in an epoch. Waiting in the run's worker would not do: the registry's write comes first, and a successor has no worker for the run.
+A receipt that a node held at the start of the epoch is not awaited, so a list of old runs makes no calls. The test is `LabRollbackTest.shouldShowAFinishedRunOnlyOnceANodeHoldsThatReceipt`.

@@ -25,4 +25,14 @@ The test is `BundleStoreTest.shouldArchiveACompleteStreamThatTheShardLostAfterTh
 ## A fetch after an accepted loss
 
 An independent test of the operator's tools found that `fetch` then delivered nothing. It now writes the reports and logs before it reports the loss (`LabRollbackTest`).
-Without an earlier copy, `lab purge` cannot verify one, so only the API's `DELETE` frees that run's storage.
+
+## Later findings
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `lab purge` refused what `fetch` had written, so the run's storage stayed in use | It required a copy of the evidence | If the lab answers 410 for the evidence and every witness responds, the signed reports and the logs suffice. A run that lost all files is purged by its id | `LabRollbackTest` |
+| With one restored witness down, `lab recover` reported no loss and exited 0 | An undecided check was only logged | It is an error that names the run | `LabRollbackTest.shouldReportTheEvidenceThatARestoreOfTheSecondShardLoses` |
+| By reading: after a retried publication, a loss could be missed or invented | The sizes were written once, but each attempt decides anew which streams it archives | Each attempt replaces them | `EvidenceMonitorTest` |
+| A run was listed as lost although it downloads | Its sizes named a stream that its archive holds, as those of an older version's run do for a defective export | The archive is read before a run is first listed | `EvidenceMonitorTest` |
+
+A failure of the archive or of the coordinator's disk no longer gives 410 for such a run, since a purge relies on that status. A purge deletes the run's surviving streams too, of which no copy can be fetched.

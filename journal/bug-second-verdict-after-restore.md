@@ -24,9 +24,23 @@ The first two asked when the coordinator had started. It is the registry's start
 **Cost.** No single node's loss delays a run. Runs wait if one of several coordinators is the only holder that is up. After a restart of the whole first shard, the runs queued before also wait while a coordinator and another holder
 are down, even if those share a machine. The survivors cannot tell that from a restore after which the two hold the only receipts. The run's `problem` names the nodes.
 
-That wait ends once every node has been up together after the restart. The coordinator then compares each unfinished run with all of them, and stores the time in the registry, where it stands for the time of
+That wait ends once every node has been up together after the restart. The coordinator then compares each unfinished run with all of them, and records that in the registry, where it stands for
 the submission. A later restore restarts every member, so it invalidates that record (`RollbackDetectorTest.shouldSurviveTheLossOfAMachineOnceEveryNodeWasHeardAfterTheRestart`). The two remaining waits are `ReceiptQuorumTest.knownIssue*`.
 
 **What remains.** If the signing coordinator's disk was restored or erased too, and the other holders are down or restored, the lab's reachable state equals one
 in which no verdict was signed. Waiting for every node would let one dead agent stop the lab, and a restore of all nodes defeats that too
 (`RollbackDetectorTest.knownIssueRollbackOfEveryNodeGoesUndetected`). `--accept-loss` also cannot bring back files that no disk holds.
+
+## A coordinator whose clock is ahead
+
+**Found by** a reading of the code. The rule compared the time of the submission or the check, on one coordinator's clock, with the members' start on another's. With the first clock an hour ahead, a restored member
+seemed older than the run, and the other coordinator signed a second verdict.
+
+No clock is used now. Each member's process has a random id, and the registry holds, for each run, the ids that were seen before its submission or its last check. A restore is ruled out only while one of those responds.
+The tests are `LabRollbackTest.shouldSignNoSecondVerdictOfARunThatWasQueuedOnAClockThatIsAhead` and `RollbackDetectorTest.shouldRuleOutARestoreOfANewRunOnlyWhileAMemberProcessSurvives`.
+A submission costs one more registry write, and three calls of at most 500 ms.
+
+## The mark of a start on an erased disk
+
+The same reading found that only receipts were copied again, so each replaced disk left one holder of a running run's `.started` fewer. The comparison of every 30 s now copies that mark too
+(`RollbackDetectorTest.shouldCopyAStartToANodeThatLacksIt`).

@@ -2,16 +2,21 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ScratchDirectory;
+import dev.effectcert.lab.client.LabClient;
+import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.verdict.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 class LabRollbackTest {
     private static final String RECOVER = "lab recover --lab credentials/clients/";
+
+    private static final String PURGE = "lab purge --lab credentials/clients/admin.yaml ";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -61,6 +68,8 @@ class LabRollbackTest {
                     .asString()
                     .contains("older disks");
             assertThatThrownBy(() -> lab.fetchVerifiedResults(runId)).hasMessageContaining("were lost");
+            CommandProcess.runCommand(directory, PURGE + runId, 0);
+            assertThat(lab.client.getRun(runId).evidencePurged()).isTrue();
             lab.awaitStage(lab.submitVariant("unmodified"), "controls");
         }
     }
@@ -124,6 +133,73 @@ class LabRollbackTest {
     }
 
     @Test
+    void shouldSignNoSecondVerdictOfARunThatWasQueuedOnAClockThatIsAhead() throws Exception {
+        Optional<Path> library = Libfaketime.findLibrary();
+        assumeTrue(library.isPresent(), "libfaketime is not installed");
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 10s")) {
+            lab.addSecondAgent();
+            for (String name : List.of("witness-0", "witness-1", "witness-2", LabFixture.AGENT)) {
+                lab.startNode(name);
+            }
+            lab.startNode(
+                    "coordinator-0",
+                    List.of(
+                            "LD_PRELOAD=" + library.orElseThrow(),
+                            "FAKETIME=+1h",
+                            "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                            "FAKETIME_FORCE_MONOTONIC_FIX=0",
+                            "NO_FAKE_STAT=1"));
+            String runId = lab.submitVariant("unmodified");
+            LabFixture.waitUntil(
+                    "stage services",
+                    () -> lab.getNode("coordinator-0").readStderr().contains("is in stage services"));
+            backUpShard(lab);
+            lab.client.cancelRun(runId);
+            lab.awaitRun(runId);
+            lab.killNode(LabFixture.AGENT);
+            lab.killNode("coordinator-0");
+            restoreShard(lab, LabFixture.WITNESSES);
+
+            lab.startNode(LabFixture.SECOND_AGENT);
+            lab.startNode("coordinator-1");
+
+            LabFixture.waitUntil("the end of the judgment", () -> {
+                RunStatus run = lab.client.getRun(runId);
+                return run.state() != RunState.RUNNING
+                        || String.valueOf(run.problem()).contains("last restart");
+            });
+            assertThat(lab.client.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+        }
+    }
+
+    @Test
+    void shouldShowAFinishedRunOnlyOnceANodeHoldsThatReceipt() throws Exception {
+        try (LabFixture lab = new LabFixture(directory);
+                LabClient client = new LabClient(lab.loadClientConfig("red"), Duration.ZERO)) {
+            lab.startNodes();
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "services");
+            lab.client.cancelRun(runId);
+            lab.awaitRun(runId);
+            assertReceiptExists(runId + ".finished");
+            LabFixture.COORDINATORS.forEach(lab::killNode);
+            lab.killNode(LabFixture.AGENT);
+            // As if the coordinator had been killed before the copy. The directory makes every write of a receipt fail.
+            Path receipts = directory.resolve("coordinator-0/receipts");
+            ScratchDirectory.deleteIfExists(receipts);
+            Files.createDirectories(receipts.resolve("pending"));
+            lab.startNode("coordinator-0");
+            lab.client.getLab();
+
+            assertThatThrownBy(() -> client.getRun(runId)).isInstanceOf(IOException.class);
+
+            Files.delete(receipts.resolve("pending"));
+            assertThat(lab.client.getRun(runId).state()).isEqualTo(RunState.FINISHED);
+            assertThat(receipts.resolve(runId + ".finished")).exists();
+        }
+    }
+
+    @Test
     void shouldSignNoSecondVerdictWhileEveryNodeWithTheReceiptIsDown() throws Exception {
         try (LabFixture lab = new LabFixture(directory, "outageTimeout: 10s")) {
             lab.startNodes();
@@ -183,6 +259,11 @@ class LabRollbackTest {
             CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 0);
 
             restoreShard(lab, LabFixture.SECOND_SHARD);
+            lab.killNode("witness-5");
+            assertThat(CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 3)
+                            .readStderr())
+                    .contains("cannot check the evidence of run " + runId);
+            lab.startNode("witness-5");
             LabFixture.SECOND_SHARD.forEach(lab::awaitRecovery);
 
             assertThat(CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 1)
@@ -200,6 +281,15 @@ class LabRollbackTest {
             CommandProcess.runCommand(
                     directory, "fetch " + runId + " --output partial --lab credentials/clients/red.yaml", 64);
             assertThat(directory.resolve("partial/certificate.json")).exists();
+
+            awaitWitnessHealth(lab, "witness-5", true);
+            lab.killNode("witness-5");
+            awaitWitnessHealth(lab, "witness-5", false);
+            CommandProcess.runCommand(directory, PURGE + "partial", 3);
+            lab.startNode("witness-5");
+            awaitWitnessHealth(lab, "witness-5", true);
+            CommandProcess.runCommand(directory, PURGE + "partial", 0);
+            assertThat(lab.client.getRun(runId).evidencePurged()).isTrue();
         }
     }
 
@@ -215,6 +305,10 @@ class LabRollbackTest {
             lab.awaitRun(runId);
             Path output = lab.fetchVerifiedResults(runId);
             assertThat(output.resolve("logs")).isNotEmptyDirectory();
+            Files.move(output.resolve("evidence"), directory.resolve("moved"));
+            CommandProcess.runCommand(directory, PURGE + output, 1);
+            CommandProcess.runCommand(directory, PURGE + runId, 64);
+            Files.move(directory.resolve("moved"), output.resolve("evidence"));
             awaitReplication(lab);
             backUpShard(lab);
             CommandProcess.runCommand(directory, "lab purge " + output + " --lab credentials/clients/admin.yaml", 0);
@@ -258,6 +352,13 @@ class LabRollbackTest {
                             .contains("effectcert_archives_under_replicated 1.0"));
             assertThatThrownBy(() -> lab.fetchVerifiedResults(runId)).hasMessageContaining("has only 1");
         }
+    }
+
+    private static void awaitWitnessHealth(LabFixture lab, String name, boolean isHealthy) {
+        LabFixture.waitUntil(
+                "the health of " + name,
+                () -> lab.client.getLab().nodes().stream()
+                        .anyMatch(node -> node.name().equals(name) && node.healthy() == isHealthy));
     }
 
     private void assertReceiptExists(String name) {

@@ -46,18 +46,24 @@ public final class RunVerifier {
     public static Result verifyDirectory(Path outputDirectory, @Nullable VerificationKey trustedKey)
             throws IOException {
         RunOutput.requireDirectory(outputDirectory);
-        return new RunVerifier(outputDirectory, trustedKey).runChecks();
+        return new RunVerifier(outputDirectory, trustedKey).runChecks(true);
     }
 
-    private Result runChecks() throws IOException {
+    /** Checks the signature and the signed reports against the key in the directory, but not the evidence. */
+    public static Result verifyReports(Path outputDirectory) throws IOException {
+        RunOutput.requireDirectory(outputDirectory);
+        return new RunVerifier(outputDirectory, null).runChecks(false);
+    }
+
+    private Result runChecks(boolean includesEvidence) throws IOException {
         boolean isUnsupported = false;
         try {
             Certificate certificate = readSignedCertificate();
             checkFiles(certificate);
-            Bundle evidence = checkEvidence(certificate);
+            Bundle evidence = includesEvidence ? checkEvidence(certificate) : null;
             if (problems.isEmpty()) {
                 Verdict stored = Verdict.decodeJson(readFile(RunOutput.VERDICT_FILE));
-                Verdict judged = checkVerdict(stored, certificate, evidence);
+                Verdict judged = evidence == null ? null : checkVerdict(stored, certificate, evidence);
                 if (problems.isEmpty()) {
                     return new Result(List.of(), key, stored, judged, false);
                 }

@@ -1,15 +1,21 @@
 package dev.effectcert.cli.admin;
 
+import dev.effectcert.cli.EnvironmentException;
 import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.client.ClientCommand;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.evidence.stream.FileSync;
+import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.NodeRole;
+import dev.effectcert.lab.api.NodeStatus;
 import dev.effectcert.lab.api.ResultFile;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.client.LabClient;
+import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.report.RunVerifier;
+import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -31,14 +38,20 @@ import picocli.CommandLine.Parameters;
         description =
                 "Verifies a fetched run, and then irreversibly removes its evidence and logs from the lab. The verdict and reports stay.")
 final class PurgeCommand extends ClientCommand {
+    private static final Pattern RUN_ID = Pattern.compile("\\d{8}-\\d{6}-[a-z0-9-]+");
+
     @Parameters(
             paramLabel = "DIR",
-            description = "The directory that fetch wrote. It becomes the only copy of the evidence and logs.")
+            description =
+                    "The directory that fetch wrote. It becomes the only copy of the evidence and logs. For a run that has lost all its files, give the run id.")
     Path directory = Path.of("");
 
     @Override
     protected int callLab(LabClient client) throws IOException, InterruptedException {
-        RunVerifier.Result result = RunVerifier.verifyDirectory(directory, null);
+        if (Files.notExists(directory) && RUN_ID.matcher(directory.toString()).matches()) {
+            return purgeLostRun(client, directory.toString());
+        }
+        RunVerifier.Result result = verifyCopy(client);
         Verdict verdict = result.verdict();
         List<String> problems = verdict == null ? result.problems() : checkLogs(client, verdict.runId());
         if (verdict == null || !problems.isEmpty()) {
@@ -56,6 +69,56 @@ final class PurgeCommand extends ClientCommand {
         System.out.println(
                 "Removed the evidence and logs of run " + run.runId() + " from the lab. Keep " + directory + ".");
         return ExitCodes.PASS;
+    }
+
+    private static int purgeLostRun(LabClient client, String runId) throws IOException, InterruptedException {
+        Completion completion = client.getRun(runId).completion();
+        if (completion == null || !client.listFiles(runId).isEmpty()) {
+            throw new InvalidInputException(
+                    "run " + runId + " has not lost its files; fetch it, and give that directory");
+        }
+        client.purgeEvidence(runId, completion.evidenceDigest());
+        System.out.println("Removed the remaining evidence of run " + runId + " from the lab.");
+        return ExitCodes.PASS;
+    }
+
+    /** A copy needs no evidence if the lab has none to download either. */
+    private RunVerifier.Result verifyCopy(LabClient client) throws IOException, InterruptedException {
+        if (Files.notExists(directory.resolve(RunExecution.EVIDENCE_DIRECTORY))) {
+            RunVerifier.Result reports = RunVerifier.verifyReports(directory);
+            Verdict verdict = reports.verdict();
+            if (verdict != null && isEvidenceGone(client, verdict.runId())) {
+                return reports;
+            }
+        }
+        return RunVerifier.verifyDirectory(directory, null);
+    }
+
+    private static boolean isEvidenceGone(LabClient client, String runId) throws IOException, InterruptedException {
+        // A witness that is down may hold a newer disk that was put back after the loss was accepted.
+        requireWitnesses(client);
+        try (ScratchDirectory scratch = ScratchDirectory.createIn(PathUtils.getTempDirectory())) {
+            client.downloadEvidence(runId, scratch.resolve("evidence.zip"));
+            return false;
+        } catch (HttpStatusException e) {
+            if (e.getStatus() != 410) {
+                throw e;
+            }
+            requireWitnesses(client);
+            return true;
+        }
+    }
+
+    private static void requireWitnesses(LabClient client) throws IOException, InterruptedException {
+        List<String> names = client.getLab().nodes().stream()
+                .filter(node -> node.role() == NodeRole.WITNESS && node.state().equals("unreachable"))
+                .map(NodeStatus::name)
+                .toList();
+        if (!names.isEmpty()) {
+            throw new EnvironmentException(
+                    "nothing was removed: the copy has no evidence, which the unreachable witnesses " + names
+                            + " may hold");
+        }
     }
 
     /** The certificate does not cover the logs, so they are compared with the lab's own. */

@@ -49,6 +49,7 @@ public final class LabClient implements AutoCloseable {
     public static final String DOWNLOAD_DIRECTORY = ".effectcert-download";
 
     private static final String REPORTS_ARCHIVE = "reports.zip";
+    private static final String EVIDENCE_ARCHIVE = "evidence.zip";
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -147,7 +148,7 @@ public final class LabClient implements AutoCloseable {
             List<Path> entries = new ArrayList<>();
             HttpStatusException evidenceLoss = null;
             for (String name :
-                    run.evidencePurged() ? List.of(REPORTS_ARCHIVE) : List.of(REPORTS_ARCHIVE, "evidence.zip")) {
+                    run.evidencePurged() ? List.of(REPORTS_ARCHIVE) : List.of(REPORTS_ARCHIVE, EVIDENCE_ARCHIVE)) {
                 Path extracted = scratch.resolve(name + ".extracted");
                 try {
                     downloadArchive(run.runId(), name, scratch.resolve(name));
@@ -176,6 +177,10 @@ public final class LabClient implements AutoCloseable {
     /** Downloads a zip of the run's output directory without {@code evidence/}. */
     public void downloadReports(String runId, Path file) throws IOException, InterruptedException {
         downloadArchive(runId, REPORTS_ARCHIVE, file);
+    }
+
+    public void downloadEvidence(String runId, Path file) throws IOException, InterruptedException {
+        downloadArchive(runId, EVIDENCE_ARCHIVE, file);
     }
 
     private void downloadArchive(String runId, String name, Path file) throws IOException, InterruptedException {

@@ -17,10 +17,12 @@ import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.lab.store.BundleStore;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.supervisor.Machine;
+import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.witness.WitnessClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.apache.commons.io.function.Uncheck;
@@ -83,7 +85,7 @@ public final class ActiveLab implements AutoCloseable {
         scheduler = new RunScheduler(lab);
         archives = new ArchiveMaintenance(
                 store, builds, setup.archives(), limits.buildRetention(), setup.scratchDirectory());
-        evidence = new EvidenceMonitor(session, setup.registry(), store, witness);
+        evidence = new EvidenceMonitor(session, setup.registry(), store, lab.bundles());
         partitions = new PartitionDetector(
                 setup.config(), coordinatorName, lab.nodes(), new JsonClient(setup.vertx(), setup.credentials()));
         maintenanceTasks = List.of(
@@ -115,15 +117,21 @@ public final class ActiveLab implements AutoCloseable {
     /** Lists the registry's losses or, once it has none, those of the other shards. */
     public List<LostWrite> listLostWrites() {
         List<LostWrite> lostWrites = lab.rollbacks().listLostWrites();
-        checkEvidence();
-        return lostWrites.isEmpty() ? evidence.listLosses() : lostWrites;
+        if (!lostWrites.isEmpty()) {
+            return lostWrites;
+        }
+        requireEvidenceCheck();
+        return evidence.listLosses();
     }
 
     /** Accepts and returns what {@link #listLostWrites} lists. */
     public List<LostWrite> acceptLostWrites() {
         List<LostWrite> lostWrites = lab.rollbacks().acceptRollback(results::repeatPurge);
-        checkEvidence();
-        return lostWrites.isEmpty() ? evidence.acceptLosses() : lostWrites;
+        if (!lostWrites.isEmpty()) {
+            return lostWrites;
+        }
+        requireEvidenceCheck();
+        return evidence.acceptLosses();
     }
 
     /** Returns {@code status} once nodes outside the registry hold the receipts of its run. */
@@ -133,7 +141,7 @@ public final class ActiveLab implements AutoCloseable {
     }
 
     public TeamRuns getRuns(String team) {
-        return new TeamRuns(lab.store(), scheduler, team);
+        return new TeamRuns(lab, scheduler, team);
     }
 
     public LabStatus getStatus(String team) {
@@ -184,7 +192,17 @@ public final class ActiveLab implements AutoCloseable {
         lab.rollbacks().close();
     }
 
-    private void checkEvidence() {
+    private void requireEvidenceCheck() {
+        try {
+            checkEvidence();
+        } catch (IOException e) {
+            // Not 503, because no retry succeeds before the operator acts.
+            throw new HttpStatusException(
+                    500, e.getMessage() + "; start every witness, on an empty directory if its disk is lost");
+        }
+    }
+
+    private void checkEvidence() throws IOException {
         // A registry that was rolled back may have forgotten a purge.
         if (lab.rollbacks().findProblem().isEmpty()) {
             evidence.checkRuns();

@@ -149,9 +149,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
                 || (verdict.outcome() == Outcome.RUNNER_BLOCKED
                         && spec.attempt() <= lab.config().limits().reruns());
         // The rerun is queued first, because no successor resumes a finished run.
-        String rerunId = needsRerun
-                ? lab.store().addRerun(spec.runId()).map(RunRecord::getId).orElse(null)
-                : null;
+        String rerunId = needsRerun ? queueRerun().orElse(null) : null;
         Completion completion = Completion.summarizeVerdict(
                 verdict,
                 (upgradeWarning.isPresent() ? verdict : currentVerdict).rulesVersion(),
@@ -168,6 +166,11 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     @Override
     public void close() {
         client.close();
+    }
+
+    private Optional<String> queueRerun() {
+        lab.checkNewRun(spec.getRerunId());
+        return lab.store().addRerun(spec.runId()).map(RunRecord::getId);
     }
 
     private void confirmReceipts() throws IOException {

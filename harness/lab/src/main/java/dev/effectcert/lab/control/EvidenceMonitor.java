@@ -6,9 +6,10 @@ import dev.effectcert.lab.queue.RegistrySession;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StreamSizes;
+import dev.effectcert.lab.store.BundleStore;
 import dev.effectcert.registry.RegistryClient;
-import dev.effectcert.witness.WitnessClient;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,37 +27,58 @@ final class EvidenceMonitor {
     private final RegistrySession session;
     private final RegistryClient registry;
     private final RunStore store;
-    private final WitnessClient witness;
+    private final BundleStore bundles;
     private final Set<String> incompleteRunIds = new ConcurrentSkipListSet<>();
     private final Map<String, Map<StreamId, Long>> sizesByRunId = new ConcurrentHashMap<>();
 
-    EvidenceMonitor(RegistrySession session, RegistryClient registry, RunStore store, WitnessClient witness) {
+    EvidenceMonitor(RegistrySession session, RegistryClient registry, RunStore store, BundleStore bundles) {
         this.session = session;
         this.registry = registry;
         this.store = store;
-        this.witness = witness;
+        this.bundles = bundles;
     }
 
     static boolean isLossAccepted(RunRecord run) {
         return run.completion() != null && run.completion().warnings().contains(WARNING);
     }
 
-    /** Compares every run with the shards. It ends early if a replica that may hold a missing range does not respond. */
-    void checkRuns() {
+    /**
+     * Compares every run with the shards.
+     *
+     * @throws IOException if a replica that may hold a missing range does not respond
+     */
+    void checkRuns() throws IOException {
         sizesByRunId.keySet().removeIf(runId -> !needsEvidence(store.getRun(runId)));
-        try {
-            for (RunRecord run :
-                    store.listRuns().filter(EvidenceMonitor::needsEvidence).toList()) {
-                Map<StreamId, Long> sizes = sizesByRunId.computeIfAbsent(
-                        run.getId(), runId -> StreamSizes.loadSizes(session, registry, runId));
-                if (sizes.isEmpty() || witness.hasStreams(run.getId(), sizes)) {
-                    incompleteRunIds.remove(run.getId());
-                } else if (needsEvidence(store.getRun(run.getId())) && incompleteRunIds.add(run.getId())) {
-                    LOG.error("A witness shard lacks evidence of run {}; run \"effectcert lab recover\"", run.getId());
-                }
+        for (RunRecord run :
+                store.listRuns().filter(EvidenceMonitor::needsEvidence).toList()) {
+            if (hasEvidence(run)) {
+                incompleteRunIds.remove(run.getId());
+            } else if (needsEvidence(store.getRun(run.getId())) && incompleteRunIds.add(run.getId())) {
+                LOG.error("A witness shard lacks evidence of run {}; run \"effectcert lab recover\"", run.getId());
             }
+        }
+    }
+
+    private boolean hasEvidence(RunRecord run) throws IOException {
+        Map<StreamId, Long> sizes = sizesByRunId.computeIfAbsent(
+                run.getId(), runId -> new ConcurrentHashMap<>(StreamSizes.loadSizes(session, registry, runId)));
+        try {
+            if (sizes.isEmpty() || bundles.witness().hasStreams(run.getId(), sizes)) {
+                return true;
+            }
+            if (incompleteRunIds.contains(run.getId())) {
+                return false;
+            }
+            // The sizes of a run from before version 0.4.0 include the streams whose export was defective.
+            return sizes.keySet()
+                            .removeAll(
+                                    bundles.listArchivedStreams(run.archives().getEvidenceArchiveDigest()))
+                    && bundles.witness().hasStreams(run.getId(), sizes);
         } catch (IOException e) {
-            LOG.warn("Cannot check the evidence of every run: {}", e.getMessage());
+            throw new IOException("cannot check the evidence of run " + run.getId() + ": " + e.getMessage(), e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while checking the evidence of run " + run.getId());
         }
     }
 

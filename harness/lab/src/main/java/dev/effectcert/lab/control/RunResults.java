@@ -10,6 +10,7 @@ import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.store.ArchiveCache;
 import dev.effectcert.lab.store.ArchiveKind;
+import dev.effectcert.lab.store.BundleStore;
 import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +54,8 @@ public final class RunResults {
                 lab.bundles().restoreBundle(digest, workDirectory);
             } catch (IOException | HttpStatusException e) {
                 // It is tried first, because a newer disk may have turned up since.
-                if (EvidenceMonitor.isLossAccepted(run)) {
+                if (EvidenceMonitor.isLossAccepted(run)
+                        && (e instanceof BundleStore.MissingStreamException || e instanceof HttpStatusException)) {
                     throw new HttpStatusException(
                             410, "the evidence of run " + run.getId() + " was lost: " + e.getMessage());
                 }

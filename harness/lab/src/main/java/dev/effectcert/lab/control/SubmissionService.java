@@ -60,7 +60,9 @@ public final class SubmissionService {
                 >= limit) {
             throw new HttpStatusException(429, "team " + team + " has reached the limit of " + limit + " queued runs");
         }
-        return lab.builds().queueRun(createSpec(team, request, requestDigest)).getId();
+        RunSpec spec = createSpec(team, request, requestDigest);
+        lab.checkNewRun(spec.runId());
+        return lab.builds().queueRun(spec).getId();
     }
 
     private RunSpec createSpec(String team, RunRequest request, String requestDigest) {

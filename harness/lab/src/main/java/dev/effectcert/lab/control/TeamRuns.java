@@ -36,20 +36,24 @@ public final class TeamRuns {
     private static final List<Outcome> OUTCOME_PRECEDENCE =
             List.of(Outcome.FAIL, Outcome.PASS, Outcome.BLOCKED, Outcome.RUNNER_BLOCKED);
 
+    private final LabContext lab;
     private final RunStore store;
     private final RunScheduler scheduler;
     private final String team;
 
-    TeamRuns(RunStore store, RunScheduler scheduler, String team) {
-        this.store = store;
+    TeamRuns(LabContext lab, RunScheduler scheduler, String team) {
+        this.lab = lab;
+        store = lab.store();
         this.scheduler = scheduler;
         this.team = team;
     }
 
     public RunRecord getRecord(String runId) {
-        return store.findRun(runId)
+        RunRecord run = store.findRun(runId)
                 .filter(this::isVisible)
                 .orElseThrow(() -> new HttpStatusException(404, "run " + runId + " does not exist"));
+        lab.awaitFinishedReceipt(run);
+        return run;
     }
 
     public RunStatus getStatus(String runId) {
@@ -60,6 +64,7 @@ public final class TeamRuns {
     public RunStatus cancelRun(String runId) {
         RunRecord last = store.cancelRun(getRecord(runId).getId());
         if (!last.cancelRequested()) {
+            lab.awaitFinishedReceipt(last);
             throw last.isBeingPublished()
                     ? new HttpStatusException(
                             503, "run " + last.getId() + " cannot be cancelled while its verdict is being published")
@@ -186,6 +191,7 @@ public final class TeamRuns {
 
     private RunStatus describeRun(
             RunRecord run, @Nullable Integer queuePosition, @Nullable Estimate estimate, @Nullable String problem) {
+        lab.awaitFinishedReceipt(run);
         RunSpec spec = run.spec();
         Allocation allocation = run.allocation();
         Optional<RunWorker> worker =

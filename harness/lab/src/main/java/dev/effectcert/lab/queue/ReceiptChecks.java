@@ -1,17 +1,22 @@
 package dev.effectcert.lab.queue;
 
 import dev.effectcert.coordinator.DocumentFormat;
-import java.time.Instant;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The last time at which each run was found to have lost nothing in a restore, for one epoch. Thread-safe. */
+/** The last check that found each run to have lost nothing in a restore, for one epoch. Thread-safe. */
 public final class ReceiptChecks {
-    private static final String KEY_PREFIX = "lab-receipt-check/";
+    private static final String KEY_PREFIX = "lab-run-check/";
     private static final DocumentFormat<Check> FORMAT = new DocumentFormat<>(Check.class, 1);
 
-    /** {@code hasStarted} is whether a node remembered a start of the run at {@code checkedAt}. */
-    public record Check(String runId, Instant checkedAt, boolean hasStarted) {}
+    /**
+     * One check of a run.
+     *
+     * @param memberInstanceIds processes of registry members that had started before the check
+     * @param hasStarted whether a node remembered a start of the run
+     */
+    public record Check(String runId, Set<String> memberInstanceIds, boolean hasStarted) {}
 
     private final RegistrySession session;
     private final Map<String, Check> checksByRunId = new ConcurrentHashMap<>();
@@ -21,9 +26,9 @@ public final class ReceiptChecks {
         session.loadValues(KEY_PREFIX, FORMAT, check -> checksByRunId.put(check.runId(), check));
     }
 
-    /** A run has nothing to lose before it is queued. */
-    public Check getCheck(RunSpec spec) {
-        return checksByRunId.getOrDefault(spec.runId(), new Check(spec.runId(), spec.queuedAt(), false));
+    /** A run from before version 0.4.0 has no check, and its upgrade has restarted every member. */
+    public Check getCheck(String runId) {
+        return checksByRunId.getOrDefault(runId, new Check(runId, Set.of(), false));
     }
 
     public synchronized void storeCheck(Check check) {

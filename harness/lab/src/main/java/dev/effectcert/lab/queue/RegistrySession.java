@@ -73,6 +73,12 @@ public final class RegistrySession {
         }
     }
 
+    /** Like {@link #putValue}, for a document that {@link #loadValues} has not read. */
+    void replaceValue(String key, String value) {
+        registry.getDocument(key).ifPresent(document -> versionsByKey.put(key, document.version()));
+        putValue(key, value);
+    }
+
     /** {@code key} determines {@code value}, so a conflict means that it is stored. */
     void putImmutableValue(String key, String value) {
         try {

@@ -25,8 +25,8 @@ public record StreamSizes(List<StreamSize> streams) {
             streams.add(new StreamSize(stream, Files.size(evidence.getStreamPath(stream))));
         }
         if (evidence.getRun().shardCount() > 1) {
-            session.putImmutableValue(
-                    KEY_PREFIX + evidence.getRun().runId(), FORMAT.encodeValue(new StreamSizes(streams)));
+            // An earlier attempt to publish may have archived other streams.
+            session.replaceValue(KEY_PREFIX + evidence.getRun().runId(), FORMAT.encodeValue(new StreamSizes(streams)));
         }
     }
 

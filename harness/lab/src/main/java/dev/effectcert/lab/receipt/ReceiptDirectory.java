@@ -8,12 +8,12 @@ import dev.effectcert.transport.JsonServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -42,8 +42,9 @@ public final class ReceiptDirectory {
     static final Endpoint<String, Boolean> HAS_START =
             new Endpoint<>("/receipts/v1/has-start", String.class, Boolean.class);
 
-    /** The time since this process started, within which its disk cannot have been restored. */
-    static final Endpoint<Empty, Long> GET_UPTIME_MS = new Endpoint<>("/receipts/v1/uptime", Empty.class, Long.class);
+    /** Identifies this process, during whose life its disk cannot have been restored. */
+    static final Endpoint<Empty, String> GET_INSTANCE_ID =
+            new Endpoint<>("/receipts/v1/instance", Empty.class, String.class);
 
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptDirectory.class);
     private static final Pattern NAME =
@@ -67,7 +68,8 @@ public final class ReceiptDirectory {
                         .toArray(Receipt.Encoded[]::new));
         server.addRoute(STORE_RECEIPTS, batch -> Uncheck.apply(receipts::storeReceipts, batch));
         server.addRoute(STORE_START, runId -> Uncheck.apply(receipts::storeStart, runId));
-        server.addRoute(GET_UPTIME_MS, _ -> ManagementFactory.getRuntimeMXBean().getUptime());
+        String instanceId = UUID.randomUUID().toString();
+        server.addRoute(GET_INSTANCE_ID, _ -> instanceId);
         server.addRoute(HAS_START, runId -> Files.exists(receipts.getStartFile(runId)));
     }
 

@@ -2,7 +2,6 @@ package dev.effectcert.lab.receipt;
 
 import dev.effectcert.transport.Address;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -13,12 +12,12 @@ import java.util.function.Supplier;
  * and one more node or, if the registry can have been restored, all nodes but one. So a restore hides no receipt, whichever nodes were down.
  *
  * @param holders every node outside the registry, the coordinators included
- * @param memberStartTimes when the process of each registry member that responds was started
+ * @param memberInstanceIds identifies the process of each registry member that responds
  */
 public record ReceiptQuorum(
-        List<Address> holders, List<Address> coordinators, Supplier<List<Instant>> memberStartTimes) {
-    /** At {@code intactAt}, the registry was known to lack nothing of the run. */
-    public void checkNodes(Set<Address> confirmedNodes, Instant intactAt) throws IOException {
+        List<Address> holders, List<Address> coordinators, Supplier<Set<String>> memberInstanceIds) {
+    /** After the start of the members {@code checkedInstanceIds}, the registry was known to lack nothing of the run. */
+    public void checkNodes(Set<Address> confirmedNodes, Set<String> checkedInstanceIds) throws IOException {
         if (confirmedNodes.containsAll(coordinators)) {
             return;
         }
@@ -29,7 +28,7 @@ public record ReceiptQuorum(
                     "a run needs receipts on a coordinator and one more node, but these stored none: " + missing);
         }
         // A restore of the shard stops every member.
-        if (missing.size() > 1 && memberStartTimes.get().stream().noneMatch(intactAt::isAfter)) {
+        if (missing.size() > 1 && Collections.disjoint(memberInstanceIds.get(), checkedInstanceIds)) {
             throw new IOException(
                     "a run that is older than the first shard's last restart needs receipts on every coordinator, or on all nodes but one; start these, or remove them from the config: "
                             + missing);

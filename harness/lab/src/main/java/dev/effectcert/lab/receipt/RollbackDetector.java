@@ -1,6 +1,7 @@
 package dev.effectcert.lab.receipt;
 
 import dev.effectcert.lab.api.LostWrite;
+import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.ReceiptChecks;
 import dev.effectcert.lab.queue.RegistrySession;
@@ -13,8 +14,8 @@ import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.NoResponseException;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -45,6 +45,7 @@ public final class RollbackDetector implements AutoCloseable {
     private static final Duration COPY_INTERVAL = Duration.ofMillis(200);
     private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(30);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration NEW_RUN_CALL_TIMEOUT = Duration.ofMillis(500);
     private static final int RECEIPTS_PER_CALL = 16;
 
     private final JsonClient client;
@@ -56,6 +57,9 @@ public final class RollbackDetector implements AutoCloseable {
     private final List<PeriodicTask> tasks;
     private final Set<String> lostNames = ConcurrentHashMap.newKeySet();
     private final Set<Address> comparedNodes = ConcurrentHashMap.newKeySet();
+    private final Set<String> startedRunIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> confirmedFinishedNames = ConcurrentHashMap.newKeySet();
+    private volatile Set<String> lastMemberInstanceIds = Set.of();
     private final long startNs = System.nanoTime();
 
     /** Takes ownership of {@code client}, and returns once each of {@code nodes} has been compared or has failed to answer within {@code startTimeout}. */
@@ -66,7 +70,11 @@ public final class RollbackDetector implements AutoCloseable {
         this.session = session;
         this.store = store;
         checks = new ReceiptChecks(session);
-        callNodes(nodes, node -> compareReceipts(node, "", startTimeout));
+        callNodes(
+                nodes,
+                node -> compareReceipts(node, "", startTimeout).stream()
+                        .filter(name -> name.endsWith(LostWrite.Kind.FINISHED.getCode()))
+                        .forEach(confirmedFinishedNames::add));
         List<NodeCopier> copiers = nodes.stream().map(NodeCopier::new).toList();
         store.setWriteListener(runId -> copiers.forEach(copier -> copier.changedRunIds.add(runId)));
         tasks = copiers.stream()
@@ -99,7 +107,17 @@ public final class RollbackDetector implements AutoCloseable {
 
     /** Like {@link #confirmRun}, but also throws unless the nodes satisfy {@code quorum}. */
     public void confirmQuorum(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
-        quorum.checkNodes(confirmRun(runId, nodeFilter), getCheck(runId).checkedAt());
+        quorum.checkNodes(confirmRun(runId, nodeFilter), checks.getCheck(runId).memberInstanceIds());
+    }
+
+    /** Precedes the queuing of {@code runId}, which has nothing to lose before. Has no effect on a run that exists. */
+    public void checkNewRun(String runId, List<Address> members) {
+        if (store.findRun(runId).isEmpty()) {
+            Set<String> instanceIds = new HashSet<>(listInstanceIds(members, NEW_RUN_CALL_TIMEOUT));
+            // An earlier response is as valid, so a slow member is not awaited.
+            instanceIds.addAll(lastMemberInstanceIds);
+            checks.storeCheck(new ReceiptChecks.Check(runId, instanceIds, false));
+        }
     }
 
     /**
@@ -107,7 +125,8 @@ public final class RollbackDetector implements AutoCloseable {
      * then needs no more nodes than one that was queued later.
      */
     public void checkEarlierRuns(Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
-        Instant checkedAt = Instant.now();
+        Set<String> instanceIds = quorum.memberInstanceIds().get();
+        lastMemberInstanceIds = instanceIds;
         List<String> runIds = store.listUnfinishedRuns()
                 .filter(run -> run.completion() == null)
                 .map(RunRecord::getId)
@@ -119,12 +138,11 @@ public final class RollbackDetector implements AutoCloseable {
                 || !lostNames.isEmpty()) {
             return;
         }
-        Instant restartedAt =
-                quorum.memberStartTimes().get().stream().min(Instant::compareTo).orElse(Instant.MIN);
+
         for (String runId : runIds) {
-            if (!getCheck(runId).checkedAt().isAfter(restartedAt)) {
+            if (!checks.getCheck(runId).memberInstanceIds().containsAll(instanceIds)) {
                 confirmQuorum(runId, nodeFilter, quorum);
-                checks.storeCheck(new ReceiptChecks.Check(runId, checkedAt, hasStarted(runId, nodeFilter, quorum)));
+                checks.storeCheck(new ReceiptChecks.Check(runId, instanceIds, hasStarted(runId, nodeFilter, quorum)));
             }
         }
     }
@@ -151,6 +169,16 @@ public final class RollbackDetector implements AutoCloseable {
         checkHolders(runId, holders);
     }
 
+    /** Like {@link #awaitReceipts}, but only for a finished run, and only until that has succeeded once. */
+    public void awaitFinishedReceipt(RunRecord run, Predicate<Address> nodeFilter, ReceiptQuorum quorum)
+            throws IOException {
+        String name = new Receipt(LostWrite.Kind.FINISHED, run).getName();
+        if (run.getState() == RunState.FINISHED && !confirmedFinishedNames.contains(name)) {
+            awaitReceipts(run.getId(), nodeFilter, quorum);
+            confirmedFinishedNames.add(name);
+        }
+    }
+
     private void checkHolders(String runId, Set<Address> holders) throws IOException {
         if (!lostNames.isEmpty()) {
             throw new IOException(PROBLEM);
@@ -165,6 +193,7 @@ public final class RollbackDetector implements AutoCloseable {
 
     /** Records that the run's engine is about to start, on the nodes that {@code nodeFilter} accepts. */
     public void recordStart(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
+        startedRunIds.add(runId);
         callForStart(
                 runId,
                 nodeFilter,
@@ -180,17 +209,21 @@ public final class RollbackDetector implements AutoCloseable {
                 hasStarted.set(true);
             }
         });
-        return hasStarted.get() || getCheck(runId).hasStarted();
+        return hasStarted.get() || checks.getCheck(runId).hasStarted();
     }
 
-    /** Returns, on this machine's clock, when each of {@code targets} that responds was started. */
-    public List<Instant> listStartTimes(List<Address> targets) {
-        List<Instant> startTimes = new CopyOnWriteArrayList<>();
-        callNodes(targets, node -> {
-            long uptimeMs = client.callEndpoint(node, ReceiptDirectory.GET_UPTIME_MS, Empty.INSTANCE, CALL_TIMEOUT);
-            startTimes.add(Instant.now().minusMillis(uptimeMs));
-        });
-        return startTimes;
+    /** Identifies the process of each of {@code targets} that responds. */
+    public Set<String> listInstanceIds(List<Address> targets) {
+        return listInstanceIds(targets, CALL_TIMEOUT);
+    }
+
+    private Set<String> listInstanceIds(List<Address> targets, Duration timeout) {
+        Set<String> instanceIds = ConcurrentHashMap.newKeySet();
+        callNodes(
+                targets,
+                node -> instanceIds.add(
+                        client.callEndpoint(node, ReceiptDirectory.GET_INSTANCE_ID, Empty.INSTANCE, timeout)));
+        return instanceIds;
     }
 
     public List<LostWrite> listLostWrites() {
@@ -254,11 +287,7 @@ public final class RollbackDetector implements AutoCloseable {
             throws IOException {
         quorum.checkNodes(
                 callNodes(nodes.stream().filter(nodeFilter).toList(), call),
-                getCheck(runId).checkedAt());
-    }
-
-    private ReceiptChecks.Check getCheck(String runId) {
-        return checks.getCheck(store.getRun(runId).spec());
+                checks.getCheck(runId).memberInstanceIds());
     }
 
     /** Returns the nodes for which {@code call} succeeded. */
@@ -338,11 +367,24 @@ public final class RollbackDetector implements AutoCloseable {
             this.node = node;
         }
 
+        /** The node may have been down at a run's start, or may have lost its disk since. */
+        private void copyStarts() {
+            for (String runId :
+                    store.listRuns(RunState.RUNNING).map(RunRecord::getId).toList()) {
+                if (client.callEndpoint(node, ReceiptDirectory.HAS_START, runId, CALL_TIMEOUT)) {
+                    startedRunIds.add(runId);
+                } else if (startedRunIds.contains(runId)) {
+                    client.callEndpoint(node, ReceiptDirectory.STORE_START, runId, CALL_TIMEOUT);
+                }
+            }
+        }
+
         void copyChanges() {
             try {
                 if (System.nanoTime() - nextComparisonNs >= 0) {
                     changedRunIds.clear();
                     copyReceipts(node, "", store.listRuns());
+                    copyStarts();
                     nextComparisonNs = System.nanoTime() + COMPARISON_INTERVAL.toNanos();
                 }
                 for (String runId : List.copyOf(changedRunIds)) {

@@ -154,7 +154,8 @@ public final class ArchiveStore implements AutoCloseable {
      */
     public long countUnderReplicated() {
         Map<Address, Set<String>> listings = listReplicas(ArchiveReplica.LIST_DIGESTS);
-        return Math.max(listings.size() < replicas.size() ? 1 : 0, countUnderReplicated(mergeListings(listings)));
+        Set<String> digests = mergeListings(listings);
+        return listings.size() < replicas.size() ? Math.max(1, digests.size()) : countUnderReplicated(digests);
     }
 
     @Override

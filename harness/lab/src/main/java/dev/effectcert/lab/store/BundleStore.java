@@ -27,6 +27,15 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
     /** {@code witnessSeals} are those of the streams that the archive leaves to the witness nodes. */
     public record StoredBundle(String archiveDigest, List<StreamSeal> witnessSeals) {}
 
+    /** Distinguishes an incomplete stream from a failure of the archive or of the coordinator's disk. */
+    public static final class MissingStreamException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        MissingStreamException(String message) {
+            super(message);
+        }
+    }
+
     /** Stores {@code bundle}, the evidence in {@code outputDirectory}. */
     public StoredBundle storeBundle(Bundle bundle, Path outputDirectory) throws IOException, InterruptedException {
         List<String> alterations = bundle.findAlterations();
@@ -58,16 +67,33 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
      */
     public Bundle restoreBundle(String archiveDigest, Path outputDirectory) throws IOException, InterruptedException {
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
-            archives.fetchFile(archiveDigest, scratch.resolve("archive"));
-            ArchiveExtractor.extractArchive(scratch.resolve("archive"), scratch.resolve("files"), Long.MAX_VALUE);
-            Path evidenceDirectory = scratch.resolve("files").resolve(RunExecution.EVIDENCE_DIRECTORY);
+            Path evidenceDirectory = extractBundle(archiveDigest, scratch);
             restoreStreams(Bundle.open(evidenceDirectory), scratch.resolve("export"));
             return Bundle.open(Files.move(evidenceDirectory, outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY)));
         }
     }
 
+    /** Lists the streams that the archive supplies, which are none if no witness supplies the archive. */
+    public List<StreamId> listArchivedStreams(String archiveDigest) throws InterruptedException {
+        try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
+            Bundle bundle = Bundle.open(extractBundle(archiveDigest, scratch));
+            return bundle.getRun().listStreams().stream()
+                    .filter(stream -> Files.exists(bundle.getStreamPath(stream)))
+                    .toList();
+        } catch (IOException _) {
+            return List.of();
+        }
+    }
+
     public void deleteStreams(String runId) throws IOException {
         witness.deleteRun(runId, timeout);
+    }
+
+    private Path extractBundle(String archiveDigest, ScratchDirectory scratch)
+            throws IOException, InterruptedException {
+        archives.fetchFile(archiveDigest, scratch.resolve("archive"));
+        ArchiveExtractor.extractArchive(scratch.resolve("archive"), scratch.resolve("files"), Long.MAX_VALUE);
+        return scratch.resolve("files").resolve(RunExecution.EVIDENCE_DIRECTORY);
     }
 
     /** The export may have read a range before a restore of the shard, and then holds its only copy. */
@@ -94,7 +120,7 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
         List<StreamSeal> exportedSeals = export.listCompleteSeals();
         for (StreamSeal seal : seals) {
             if (!exportedSeals.contains(seal)) {
-                throw new IOException("no witness node supplied all of stream " + seal.stream() + " of run "
+                throw new MissingStreamException("no witness node supplied all of stream " + seal.stream() + " of run "
                         + bundle.getRun().runId());
             }
             Files.move(export.getStreamPath(seal.stream()), bundle.getStreamPath(seal.stream()));

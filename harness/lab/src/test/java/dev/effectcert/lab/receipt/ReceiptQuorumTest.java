@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.transport.Address;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReceiptQuorumTest {
-    private static final Instant QUEUED_AT = Instant.ofEpochSecond(100);
+    /** Each test names a member's process after the second of its start, and the run is queued at second 100. */
+    private static final Set<String> CHECKED_INSTANCE_IDS = Set.of("0");
 
     @ParameterizedTest
     @CsvSource({"1, 1", "5, 1", "1, 2", "2, 2", "5, 2", "1, 3", "4, 3"})
@@ -88,9 +88,9 @@ class ReceiptQuorumTest {
                             holders,
                             coordinators,
                             () -> IntStream.of(memberStartSeconds)
-                                    .mapToObj(Instant::ofEpochSecond)
-                                    .toList())
-                    .checkNodes(nodes, QUEUED_AT);
+                                    .mapToObj(Integer::toString)
+                                    .collect(Collectors.toSet()))
+                    .checkNodes(nodes, CHECKED_INSTANCE_IDS);
             return true;
         } catch (IOException _) {
             return false;

@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -164,9 +165,8 @@ class RollbackDetectorTest extends RegistryFixture {
 
     @Test
     void shouldRememberAStartThatTheRegistryHasLostWithoutStopping() throws IOException {
-        ReceiptQuorum unrestored =
-                new ReceiptQuorum(nodes, List.of(nodes.getLast()), () -> List.of(Instant.MIN, Instant.MIN));
-        ReceiptQuorum restored = new ReceiptQuorum(nodes, nodes, () -> detector.listStartTimes(nodes));
+        ReceiptQuorum unrestored = new ReceiptQuorum(nodes, List.of(nodes.getLast()), Set::of);
+        ReceiptQuorum restored = new ReceiptQuorum(nodes, nodes, () -> detector.listInstanceIds(nodes));
         assertThat(detector.hasStarted("run", _ -> true, unrestored)).isFalse();
         detector.recordStart("run", nodes.getLast()::equals, unrestored);
 
@@ -177,7 +177,7 @@ class RollbackDetectorTest extends RegistryFixture {
         startRun("run-attempt2");
         assertThat(detector.hasStarted("run-attempt2", _ -> true, restored)).isFalse();
         assertThat(detector.findProblem()).isEmpty();
-        assertThat(detector.listStartTimes(nodes)).hasSize(2);
+        assertThat(detector.listInstanceIds(nodes)).hasSize(2);
         assertThatThrownBy(() -> detector.hasStarted("run", nodes.getFirst()::equals, restored))
                 .hasMessageContaining("needs receipts");
     }
@@ -275,11 +275,12 @@ class RollbackDetectorTest extends RegistryFixture {
     void shouldSurviveTheLossOfAMachineOnceEveryNodeWasHeardAfterTheRestart() throws IOException {
         Stream.of("third", "fourth").forEach(this::startNode);
         Predicate<Address> isSurvivor = Set.of(nodes.get(1), nodes.get(3))::contains;
-        List<Instant> memberStartTimes = new ArrayList<>(List.of(Instant.MIN));
-        ReceiptQuorum quorum = new ReceiptQuorum(nodes, nodes.subList(2, 4), () -> memberStartTimes);
+        AtomicReference<Set<String>> instanceIds = new AtomicReference<>(Set.of("original"));
+        ReceiptQuorum quorum = new ReceiptQuorum(nodes, nodes.subList(2, 4), instanceIds::get);
         startEpoch(nodes);
+        detector.checkEarlierRuns(_ -> true, quorum);
         detector.recordStart("run", isSurvivor.negate(), quorum);
-        memberStartTimes.set(0, Instant.now());
+        instanceIds.set(Set.of("restarted"));
 
         detector.checkEarlierRuns(isSurvivor, quorum);
         assertThatThrownBy(() -> detector.confirmQuorum("run", isSurvivor, quorum))
@@ -290,9 +291,43 @@ class RollbackDetectorTest extends RegistryFixture {
         detector.confirmQuorum("run", isSurvivor, quorum);
         assertThat(detector.hasStarted("run", isSurvivor, quorum)).isTrue();
 
-        memberStartTimes.set(0, Instant.now());
+        instanceIds.set(Set.of("restored"));
         assertThatThrownBy(() -> detector.confirmQuorum("run", isSurvivor, quorum))
                 .hasMessageContaining("last restart");
+    }
+
+    @Test
+    void shouldRuleOutARestoreOfANewRunOnlyWhileAMemberProcessSurvives() throws IOException {
+        Stream.of("third", "fourth").forEach(this::startNode);
+        Predicate<Address> isSurvivor = Set.of(nodes.get(1), nodes.get(3))::contains;
+        List<Address> members = new ArrayList<>(nodes.subList(0, 1));
+        ReceiptQuorum quorum = new ReceiptQuorum(nodes, nodes.subList(2, 4), () -> detector.listInstanceIds(members));
+        startEpoch(nodes);
+        detector.checkEarlierRuns(isSurvivor, quorum);
+        detector.checkNewRun("new", members);
+        startRun("new");
+        startEpoch(nodes);
+
+        detector.confirmQuorum("new", isSurvivor, quorum);
+
+        members.set(0, nodes.get(1));
+        detector.checkNewRun("new", members);
+        assertThatThrownBy(() -> detector.confirmQuorum("new", isSurvivor, quorum))
+                .hasMessageContaining("last restart");
+    }
+
+    @Test
+    void shouldCopyAStartToANodeThatLacksIt() throws IOException {
+        Address address =
+                Address.ofLoopback(addResource(PortReservation.reserve()).getPort());
+        List<Address> holders = List.of(nodes.getFirst(), address);
+        startEpoch(holders);
+        detector.recordStart("run", _ -> true, new ReceiptQuorum(holders, holders.subList(0, 1), Set::of));
+
+        startNode("erased", address);
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> Files.exists(directory.resolve("erased/receipts/run.started")));
     }
 
     private void startEpoch(List<Address> reachableNodes) {
@@ -329,7 +364,11 @@ class RollbackDetectorTest extends RegistryFixture {
     }
 
     private void startNode(String name) {
-        JsonServer server = addResource(new JsonServer(vertx, credentials, Address.ofLoopback(0)));
+        startNode(name, Address.ofLoopback(0));
+    }
+
+    private void startNode(String name, Address address) {
+        JsonServer server = addResource(new JsonServer(vertx, credentials, address));
         ReceiptDirectory.addRoutes(server, directory.resolve(name));
         nodes.add(server.start());
     }
