@@ -11,6 +11,9 @@ the drain deadline gives `never-quiet`, unless the agent stalled with it.
 
 A cell whose clocks were moved a day ahead is exempt, because that jump hangs the threads of a correct Python host (clock-faults.md).
 
+The agent restarts the window at 90% of `canaryLapse`, but the judge at first blamed a host only from 100%, so stalls in between gave `runner_blocked`. Both now share one threshold
+(`RedeliveryTest.shouldBlameTheEngineForEveryHostStallThatRestartsTheWindow`).
+
 **Options that failed.** Restarting on every stall was rejected: among hundreds of hosts, pauses of half a second would prevent any window. Recording only at the commit would
 end a run of several agents as `runner_blocked`, since the other agents cannot abort then.
 

@@ -40,19 +40,37 @@ The main deployment is now calibrated after the load.
 | Unread bytes in the service's sockets | A backend that waits for a lock leaves its client's last message unread |
 | Counting the waits of cells | An agent that holds only cells has no idle period in which to learn the long polls |
 
-**Tests.** `HungServiceTest`, with a lock and with a frozen store that no host is asking. **Cost:** two status requests for each deployment, two connections for each service, and one more poll before the seal.
+## Live time
 
-**Still open.** A hang that ends within the window, or that spares both probes, is seen only by the rule for waits, and so not in a cell (`QuietTrackerTest.knownIssuePartialHangOfTheServiceOfACellAccruesQuiet`).
-Such a request looks like a long poll.
+**Found by** an independent test of the probes, which were then sent once, at the end of the window.
 
-## Open after an independent test of the probes
+| Engine | Result | Cause |
+|---|---|---|
+| One 500 at calibration, then a hang and a late duplicate | `pass` | 500 became the expected code. One missing response dropped the probe |
+| The cells' stores resume 1 s after the window, or within it, and repeat a step 3 s later | `pass` | An answer at the end says nothing about the window |
+| Correct, with a service that takes one connection and gets it late | `runner_blocked`, without the probe's name | The calibration preceded the client |
 
-None has a test, and no fix has been tried. The probes stay, because the wrong pass that they prevent is worse than the third row.
+**Fix.** One rule replaces the single probe and its sleep: a deployment needs a whole window of time in which it has shown that it works (`LivenessTracker`). Its traffic counts first, and
+probes supply the rest once the idle window is over. A calibration only adds knowledge, so a hang at the second one, as after the drop of an agent, removes no probe.
+A service that has gained a client since it answered may be at capacity, unless it is stopped. Cells with shifted clocks are probed too. The finding names the probe, and the other deployments add none.
+The tester's three engines now fail, fail and pass, and those of the earlier tests keep their results.
 
-| Engine | Result | Cause | Possible fix |
-|---|---|---|---|
-| One 500 at calibration, then a hang and a late duplicate | `pass`, in 2 of 2 runs | 500 became the expected code | Accept a code other than 404 only if several hosts return it |
-| The cells' stores resume 1 s after the window, and repeat a step 3 s later | `pass`, in one run | `awaitLiveness` waits only as long as the probe did | Wait for `redeliveryHorizon` after a slow answer |
-| Correct, with a service that takes one connection and gets it late | `runner_blocked`, in one run | Cells are calibrated after their controls | Calibrate after a cell's last experiment |
+| Option | Why not |
+|---|---|
+| Calibrating after a cell's last experiment | The client of a serial service can come later still |
+| Waiting `redeliveryHorizon` after a slow answer | It misses a hang that ends just before the probe |
+| Probing the second half of the window | It halves the only idle time |
+| Counting a service's clients at each calibration | One read of the kernel's socket table takes up to 1.3 s on a busy machine |
+| Keeping the drain deadline | A correct engine was `runner_blocked` on a busy machine. One stall in the second window was enough to miss the deadline, which now moves by two windows |
 
-The same tester noted that the frozen case of `HungServiceTest` may pass without the connection probe.
+**Tests.** `HungServiceTest`, `LivenessTrackerTest`, `LivenessProbeTest`, `PhaseDriverTest.shouldContinueDrainDeadlineOfPredecessor` and `ExperimentJudgeTest.shouldNameOnlyTheCellAndTheProbeThatOverranTheDrainDeadline`.
+The frozen case of `HungServiceTest` now freezes a service that no status request reaches.
+
+**Cost.** An engine with long polls, or with a service that is silent for `canaryLapse`, waits for a second window: 300 s more in a certification. A late wait of any other engine costs up to `redeliveryHorizon`.
+A service that hangs for ever ends the run two windows later than before.
+
+**Still open.**
+
+- A hang that spares both probes and outlasts them is seen only by the rule for waits, and so not in a cell or under TLS (`QuietTrackerTest.knownIssuePartialHangOfTheServiceOfACellAccruesQuiet`). Its records are those of a long poll without a timeout.
+- A deadlock of a service that no status request reaches looks like a service at capacity, if it has gained a client since its calibration (`LivenessProbeTest.knownIssueDeadlockOfAServiceWithANewClientCountsAsAnAnswer`).
+- After a jump of the clocks, a hang is made up for only until the second window ends, because the jump itself hangs correct engines (clock-faults.md).

@@ -8,14 +8,14 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the Python example with stores that hang in the quiet phase. Afterwards its hosts run a step again. */
+/** Runs the Python example with services that hang in the quiet phase. Afterwards its hosts run a step again. */
 @Tag("long")
 class HungServiceTest {
     private static final Path EXAMPLE = Path.of("../engines/python-example");
 
-    /** The hang outlasts the quiet window of 10 s. Only a cell has three hosts. */
+    /** The quiet window is 10 s. Only a cell has three hosts. */
     private static final String DEFECT = """
             import subprocess
             serve_original, run_original_body = serve_json, run_step_body
@@ -37,39 +37,45 @@ class HungServiceTest {
             def run_defect():
                 while not os.path.exists(TRIGGER_FILE): time.sleep(0.1)
                 if sys.argv[1] == "host":
-                    time.sleep(12)
+                    while not os.path.exists(TRIGGER_FILE + "-resumed"): time.sleep(0.1)
+                    time.sleep(4)
                     if last_step and not os.path.exists(TRIGGER_FILE + "-probed"): deliver_effect(run_original_body(*last_step))
-                elif IS_FROZEN:
-                    time.sleep(1)
-                    subprocess.run(f"kill -STOP {os.getpid()}; sleep 11; kill -CONT {os.getpid()}", shell=True)
-                else:
-                    with hang_lock: time.sleep(12)
+                elif sys.argv[1] == HUNG_SERVICE:
+                    if HUNG_SERVICE == "store":
+                        with hang_lock: time.sleep(HANG_SECONDS)
+                    else:
+                        subprocess.run(f"kill -STOP {os.getpid()}; sleep {HANG_SECONDS}; kill -CONT {os.getpid()}", shell=True)
+                    open(TRIGGER_FILE + "-resumed", "w").close()
 
-            if os.environ["EFFECTCERT_HOST_COUNT"] == "3":
-                start_thread(run_defect)
-                call_original = call_store
-                def call_store(*arguments, **parameters):
-                    # These hosts wait for a push, so no request shows that the store is frozen.
-                    while IS_FROZEN and arguments[0] != "get_status" and os.path.exists(TRIGGER_FILE): time.sleep(1)
-                    return call_original(*arguments, **parameters)
+            if os.environ["EFFECTCERT_HOST_COUNT"] == "3": start_thread(run_defect)
+            if sys.argv[1] == "broker": serve_json(None)
 
             if __name__""";
+
+    private static final String BROKER = "  - {name: broker, command: [python3, engine.py, broker]}\n";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
 
+    /**
+     * The store holds a lock. The broker is frozen and gets no request, so only the connection probe shows that. A hang of
+     * 22 s outlasts a second window, and one of 8 s ends within the first.
+     */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldFindADuplicateBehindAHangInACell(boolean isFrozen) throws Exception {
+    @CsvSource({"store, 8", "store, 22", "broker, 22"})
+    void shouldFindADuplicateBehindAHangInACell(String hungService, int hangSeconds) throws Exception {
         Path build = Files.createDirectory(directory.resolve("build"));
         Path triggerFile = directory.resolve("trigger");
-        Files.copy(EXAMPLE.resolve("engine.yaml"), build.resolve("engine.yaml"));
+        Files.writeString(
+                build.resolve("engine.yaml"),
+                Files.readString(EXAMPLE.resolve("engine.yaml")) + (hungService.equals("broker") ? BROKER : ""));
         Files.writeString(
                 build.resolve("engine.py"),
                 Files.readString(EXAMPLE.resolve("engine.py"))
                         .replace(
                                 "if __name__",
-                                "TRIGGER_FILE, IS_FROZEN = '%s', %d\n".formatted(triggerFile, isFrozen ? 1 : 0)
+                                "TRIGGER_FILE, HUNG_SERVICE, HANG_SECONDS = '%s', '%s', %d\n"
+                                                .formatted(triggerFile, hungService, hangSeconds)
                                         + DEFECT));
 
         try (CommandProcess run = CommandProcess.startCommand(

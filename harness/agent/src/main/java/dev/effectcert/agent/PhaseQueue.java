@@ -28,7 +28,7 @@ final class PhaseQueue {
     private CompletableFuture<?> phaseTask = CompletableFuture.completedFuture(true);
     private PhaseTimer phaseTimer = new PhaseTimer(0);
     private boolean drainDeadlinePassed;
-    private @Nullable CompletableFuture<?> livenessCheck;
+    private boolean isQuietExtended;
 
     PhaseQueue(RunContext context, PhaseRunner runner, Experiments experiments) {
         this.context = context;
@@ -78,12 +78,16 @@ final class PhaseQueue {
             context.recordEvent(previousPoll);
         }
         Duration quiet = gateway.getAccruedQuiet();
+        Duration remainingLiveTime = drainDeadlinePassed ? Duration.ZERO : runner.getRemainingLiveTime();
+        boolean isWindowFull = quiet.compareTo(context.plan().getQuietWindow()) >= 0;
+        isQuietExtended |= isWindowFull
+                && remainingLiveTime.compareTo(
+                                context.plan().getProfile().windows().canaryLapse())
+                        > 0;
         boolean isDone = phase != null
                 && phaseTask.isDone()
                 && !phaseTask.isCancelled()
-                && (phase != Phase.QUIET
-                        || pollLiveness(quiet.compareTo(context.plan().getQuietWindow()) >= 0)
-                        || gateway.isSealPrepared());
+                && (phase != Phase.QUIET || (isWindowFull && remainingLiveTime.isZero()) || gateway.isSealPrepared());
         long nowNs = gateway.getRecorder().getTimeNs();
         return new Progress(
                 phase,
@@ -93,6 +97,8 @@ final class PhaseQueue {
                 runner.getCounts(),
                 quiet,
                 gateway.isQuietDelayed(),
+                remainingLiveTime,
+                isQuietExtended,
                 Duration.ofMillis(gateway.getCounters().storageDelayMs()),
                 failure);
     }
@@ -112,25 +118,9 @@ final class PhaseQueue {
         }
     }
 
-    /** Returns whether a full window has ended with answered probes. An earlier probe would keep the engine from being idle. */
-    private synchronized boolean pollLiveness(boolean isWindowFull) {
-        if (drainDeadlinePassed) {
-            return isWindowFull;
-        }
-        if (livenessCheck == null && isWindowFull) {
-            livenessCheck = tasks.forkTask(runner::awaitLiveness);
-        }
-        if (livenessCheck == null || !livenessCheck.isDone()) {
-            return false;
-        }
-        if (!isWindowFull) {
-            livenessCheck = null;
-        }
-        return isWindowFull;
-    }
-
     private synchronized void queuePhase(Phase next) {
         phase = next;
+        isQuietExtended = false;
         phaseTimer = new PhaseTimer(gateway.getRecorder().getTimeNs());
         queueTask(() -> runner.runPhase(next));
     }

@@ -16,6 +16,7 @@ import dev.effectcert.experiment.race.Races;
 import dev.effectcert.experiment.run.BypassMonitor;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.run.LivenessMonitor;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentProgress;
 import dev.effectcert.experiment.workflow.ProgressMonitor;
@@ -113,27 +114,30 @@ final class PhaseRunner {
                 load.awaitFaultsHealed();
                 faultLog.skipRemainingFaults();
                 workflows.finishWorkflows();
-                deployment.getLivenessMonitor().calibrateProbes(proxy, getProbeTimeout());
                 experiments.finishExperiments();
+                streamLivenessMonitors()
+                        .map(monitor -> monitor.startFinalCalibration(context.plan()))
+                        .toList()
+                        .forEach(Waits::awaitResult);
             }
-            case QUIET -> {
-                // The gateway measures quiet from the record of this phase's start.
-            }
+            // The gateway measures quiet from the record of this phase's start.
+            case QUIET ->
+                streamLivenessMonitors()
+                        .forEach(
+                                monitor -> monitor.startMonitoring(context.plan(), context.gateway()::getAccruedQuiet));
         }
     }
 
-    /** Blocks until every deployment has shown that it can work, and has had the time to send what a hang held back. */
-    void awaitLiveness() {
-        long startNs = System.nanoTime();
-        Stream.concat(Stream.of(deployment.getLivenessMonitor()), experiments.listLivenessMonitors().stream())
-                .map(monitor -> monitor.startProbes(getProbeTimeout()))
-                .toList()
-                .forEach(Waits::awaitResult);
-        Duration delay = Duration.ofNanos(System.nanoTime() - startNs);
-        Waits.sleepFor(
-                delay.compareTo(getProbeTimeout()) < 0
-                        ? delay
-                        : context.plan().getManifest().timings().redeliveryHorizon());
+    /** Returns how much longer some deployment must show that it can work. */
+    Duration getRemainingLiveTime() {
+        return streamLivenessMonitors()
+                .map(LivenessMonitor::getRemainingTime)
+                .max(Duration::compareTo)
+                .orElseThrow();
+    }
+
+    private Stream<LivenessMonitor> streamLivenessMonitors() {
+        return Stream.concat(Stream.of(deployment.getLivenessMonitor()), experiments.listLivenessMonitors().stream());
     }
 
     /** Idempotent. */
@@ -171,10 +175,6 @@ final class PhaseRunner {
                 counts.cellCount());
     }
 
-    private Duration getProbeTimeout() {
-        return context.plan().getProfile().windows().canaryLapse();
-    }
-
     private void dispatchStep(int workflow, int host) {
         Waits.runBlocking(() -> races.dispatchStep(workflow, host));
     }
@@ -205,6 +205,7 @@ final class PhaseRunner {
                         context.listOwnWorkflows(PlannedWorkflow.Purpose.CONTROL),
                         workflow -> workflows.runWorkflow(workflow.index()));
         Waits.awaitResult(controlRaces);
+        deployment.getLivenessMonitor().calibrateProbes(context.plan());
     }
 
     private void runControlRaces() {

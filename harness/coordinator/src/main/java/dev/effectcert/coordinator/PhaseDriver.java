@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -154,11 +155,17 @@ final class PhaseDriver {
             Duration elapsed = measureSince(startNs);
             List<Progress> progress = pollAgents();
             Duration accrued = Progress.computeCommonQuiet(progress);
-            Duration remaining = plan.getQuietWindow().minus(accrued);
-            reporter.reportPhase(Phase.QUIET, progress, remaining.isNegative() ? Duration.ZERO : remaining);
-            if (elapsed.minus(accrued).compareTo(startTimeout) > 0) {
+            Duration remaining = progress.stream()
+                    .map(Progress::livenessRemaining)
+                    .reduce(plan.getQuietWindow().minus(accrued), BinaryOperator.maxBy(Duration::compareTo));
+            reporter.reportPhase(Phase.QUIET, progress, remaining);
+            // Probes double the time that a stall can interrupt and waste.
+            Duration extendedTimeout = progress.stream().anyMatch(Progress::quietExtended)
+                    ? startTimeout.plus(plan.getQuietWindow().multipliedBy(2))
+                    : startTimeout;
+            if (elapsed.minus(accrued).compareTo(extendedTimeout) > 0) {
                 List<Integer> lateAgents = selectAgents(
-                        progress, agent -> elapsed.minus(agent.quietAccrued()).compareTo(startTimeout) > 0);
+                        progress, agent -> elapsed.minus(agent.quietAccrued()).compareTo(extendedTimeout) > 0);
                 if (!isPastDrainDeadline && isQuietDisturbed && cellAgents.areCellAgents(lateAgents)) {
                     // If the engine is the cause, it misses the deadline again after the others have repeated the
                     // experiments.

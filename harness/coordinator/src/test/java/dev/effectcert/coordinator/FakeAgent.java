@@ -22,6 +22,7 @@ class FakeAgent implements AgentClient {
     final Set<Integer> droppedAgents = new TreeSet<>();
     boolean isQuiet = true;
     boolean isQuietDelayed;
+    boolean isQuietExtended;
     boolean isPrepared;
     boolean isConfirmed;
     boolean hasHeldAttempt;
@@ -86,6 +87,8 @@ class FakeAgent implements AgentClient {
                 new Progress.Counts(4, 100, 0, 0, 0),
                 quietAccrued,
                 isQuietDelayed,
+                Duration.ZERO,
+                isQuietExtended,
                 witnessUnavailable,
                 failure);
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PhaseDriverTest {
@@ -101,13 +102,14 @@ class PhaseDriverTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldContinueDrainDeadlineOfPredecessor(boolean wasQuietInTime) throws Exception {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void shouldContinueDrainDeadlineOfPredecessor(boolean wasQuietInTime, boolean isQuietExtended) throws Exception {
         for (FakeAgent agent : List.of(first, second)) {
             Phase.SEQUENCE.forEach(agent::enterPhase);
             agent.phaseElapsed = plan.getDrainDeadline().plusMillis(1);
         }
         second.isQuiet = wasQuietInTime;
+        first.isQuietExtended = isQuietExtended;
         // The engine becomes quiet after one poll, which a restarted deadline would accept.
         ProgressReporter reporter = new ProgressReporter(plan, _ -> {}, (phase, _, _) -> {
             second.isQuiet |= phase == Phase.QUIET;
@@ -116,7 +118,7 @@ class PhaseDriverTest {
 
         assertThat(new PhaseDriver(plan, createAgents(Duration.ofMinutes(5)), reporter).driveToSeal())
                 .hasSize(2);
-        assertThat(second.isDrainDeadlinePassed).isEqualTo(!wasQuietInTime);
+        assertThat(second.isDrainDeadlinePassed).isEqualTo(!wasQuietInTime && !isQuietExtended);
     }
 
     @Test

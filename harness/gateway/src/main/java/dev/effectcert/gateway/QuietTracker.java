@@ -30,6 +30,7 @@ import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
+import dev.effectcert.plan.Profile;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -64,8 +65,7 @@ final class QuietTracker {
     private long lastCanaryNs;
 
     QuietTracker(Duration canaryLapse) {
-        // The margin covers the time between the last check and the seal's record.
-        canaryLapseNs = canaryLapse.toNanos() * 9 / 10;
+        canaryLapseNs = Profile.Windows.computeRestartThreshold(canaryLapse).toNanos();
         lastCanaryNs = -canaryLapse.toNanos();
         services = new ServiceHangDetector(canaryLapseNs);
     }

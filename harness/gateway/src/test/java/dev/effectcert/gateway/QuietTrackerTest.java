@@ -144,7 +144,7 @@ class QuietTrackerTest {
         assertThat(tracker.getAccruedNs(600)).isEqualTo(500);
     }
 
-    /** The hang spares both probes, or ends before them. */
+    /** The hang spares both probes, and outlasts them. */
     @Test
     void knownIssuePartialHangOfTheServiceOfACellAccruesQuiet() {
         long accruedNs = measureQuietDuringWait(new InCell(0, new ServiceDelayed(HOST, "commit", 100, 1000)));

@@ -150,7 +150,12 @@ public record Profile(
             Duration barrierTimeout,
             Duration serviceTimeout,
             Duration canaryLapse,
-            Duration progressTimeout) {}
+            Duration progressTimeout) {
+        /** A longer stall restarts the quiet window. The margin covers the time between the last check and the seal's record. */
+        public static Duration computeRestartThreshold(Duration canaryLapse) {
+            return canaryLapse.multipliedBy(9).dividedBy(10);
+        }
+    }
 
     /** Every declared timing is at least {@code minimum} and at most the bound of its own name. */
     public record TimingBounds(

@@ -61,6 +61,14 @@ public final class SocketTable {
         return findPorts(remotePortsBySocket, processDirectories);
     }
 
+    /** Returns the established sockets that a server on {@code port} has accepted. One in the backlog has no inode. */
+    public Set<String> findAcceptedSockets(int port) {
+        return localPortsBySocket.entrySet().stream()
+                .filter(socket -> socket.getValue() == port && !socket.getKey().equals("socket:[0]"))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
     /** Returns the client ports of the established connections to {@code serverPorts}, except those of the given processes. */
     public Set<Integer> findOpenClientPorts(Set<Integer> serverPorts, List<Path> excludedProcessDirectories) {
         Set<Integer> excludedPorts = findPorts(localPortsBySocket, excludedProcessDirectories);
@@ -110,22 +118,31 @@ public final class SocketTable {
     /** Returns the value in {@code valuesBySocket} for each descriptor of the processes that has one. */
     static <T> Map<Path, T> mapDescriptors(Map<String, T> valuesBySocket, List<Path> processDirectories) {
         Map<Path, T> values = new HashMap<>();
+        listSockets(processDirectories)
+                .forEach((descriptor, socket) -> Optional.ofNullable(valuesBySocket.get(socket))
+                        .ifPresent(value -> values.put(descriptor, value)));
+        return values;
+    }
+
+    /** Returns a name such as "socket:[7]" for each descriptor of the processes that is a socket. */
+    public static Map<Path, String> listSockets(List<Path> processDirectories) {
+        Map<Path, String> sockets = new HashMap<>();
         for (Path process : processDirectories) {
             try (Stream<Path> descriptors = Files.list(process.resolve("fd"))) {
-                descriptors.forEach(descriptor -> Optional.ofNullable(valuesBySocket.get(readTarget(descriptor)))
-                        .ifPresent(value -> values.put(descriptor, value)));
+                descriptors.forEach(descriptor -> sockets.put(descriptor, readTarget(descriptor)));
             } catch (IOException | UncheckedIOException _) {
                 // The process has exited.
             }
         }
-        return values;
+        sockets.values().removeIf(target -> !target.startsWith("socket:"));
+        return sockets;
     }
 
-    private static String readTarget(Path descriptor) {
+    /** Returns an empty string if {@code descriptor} has been closed. */
+    public static String readTarget(Path descriptor) {
         try {
             return Files.readSymbolicLink(descriptor).toString();
         } catch (IOException _) {
-            // The descriptor has been closed.
             return "";
         }
     }

@@ -250,6 +250,15 @@ class RedeliveryTest {
     }
 
     @Test
+    void shouldBlameTheEngineForEveryHostStallThatRestartsTheWindow() {
+        long deadlineMs = QUIET_MS + 15_100;
+        scriptCompletedStep()
+                .addEvent(deadlineMs, new DrainDeadlinePassed())
+                .addEvent(deadlineMs - 100, new HostStalled(B, 1_900_000_000L))
+                .assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
+    }
+
+    @Test
     void shouldBlameTheEngineOnlyForSilenceBeforeItsHostsAreStopped() {
         long deadlineMs = QUIET_MS + 15_100;
         Supplier<StepScript> stopped = () -> scriptCompletedStep().addEvent(deadlineMs, new DrainDeadlinePassed());

@@ -54,7 +54,6 @@ final class ProcessCell implements Cell, AutoCloseable {
     private final Queue<EvidenceRecord> records = new ConcurrentLinkedQueue<>();
 
     private volatile CellClocks clocks;
-    private volatile boolean hasShiftableClocks;
 
     /** Starts no process. The cell owns {@code launcher} and {@code tasks}. */
     ProcessCell(int number, RunContext context, LinkProxy runProxy, EngineLauncher launcher, TaskScope tasks) {
@@ -87,7 +86,6 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     /** Must precede {@link #startProcesses}. */
     void enableClockShifts(Path library, ClockMode mode) {
-        hasShiftableClocks = true;
         clocks = new CellClocks(
                 launcher.enableClockShifts(library, mode == ClockMode.WALL_AND_MONOTONIC), getRecorder());
     }
@@ -121,12 +119,7 @@ final class ProcessCell implements Cell, AutoCloseable {
         CellControls controls = new CellControls();
         setListener(controls);
         controls.runControls(workflows, deployment, getManifest().timings(), this::finishWorkflows);
-        // The harness's own jump of the clocks can hang a correct engine.
-        if (!hasShiftableClocks) {
-            deployment
-                    .getLivenessMonitor()
-                    .calibrateProbes(proxy, plan.getProfile().windows().canaryLapse());
-        }
+        deployment.getLivenessMonitor().calibrateProbes(plan);
     }
 
     /** Kills the processes ahead of the seal. */
@@ -251,6 +244,7 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     @Override
     public CompletableFuture<Boolean> shiftAllClocks(Duration offset, Duration delay) {
+        deployment.getLivenessMonitor().waiveAnswers();
         List<Supervisor> processes = new ArrayList<>(deployment.getServices());
         processes.addAll(deployment.getHosts());
         return tasks.forkCall(() -> {

@@ -76,6 +76,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
             starts.release();
             Waits.awaitResult(start);
         });
+        livenessMonitor.createProbes(proxy);
     }
 
     public LivenessMonitor getLivenessMonitor() {

@@ -1,76 +1,125 @@
 package dev.effectcert.experiment.run;
 
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.proxy.LinkProxy;
-import dev.effectcert.proxy.monitor.WorkflowIds;
-import dev.effectcert.supervisor.engine.HostCallException;
-import dev.effectcert.supervisor.engine.Service;
-import dev.effectcert.supervisor.task.TaskScope;
-import java.net.HttpURLConnection;
+import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Probes a deployment after the quiet window, because an engine whose service hangs is as silent as a correct one. Traffic alone
- * cannot tell a hang from a long poll. Thread-safe.
+ * Requires a whole quiet window of evidence that a deployment can work, because an engine whose service hangs is as silent as a
+ * correct one. The engine's own traffic comes first, since probes would keep it from being idle. Once the window is full, probes
+ * supply the rest. Thread-safe.
  */
 public final class LivenessMonitor {
-    private static final int NO_RESPONSE = 0;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int FINAL_CALIBRATION_ATTEMPTS = 4;
 
     private final DeploymentContext context;
     private final Deployment deployment;
     private final List<LivenessProbe> probes = new CopyOnWriteArrayList<>();
+    private volatile boolean requiresAnswers = true;
+    private volatile Duration remainingTime = Duration.ZERO;
+    private @Nullable CompletableFuture<?> monitoring;
 
     LivenessMonitor(DeploymentContext context, Deployment deployment) {
         this.context = context;
         this.deployment = deployment;
     }
 
-    /** Keeps the probes that the deployment answers now. It must be under no fault. */
-    public void calibrateProbes(LinkProxy proxy, Duration timeout) {
+    /** Called once the hosts have started. */
+    void createProbes(LinkProxy proxy) {
         probes.clear();
-        for (Service service : deployment.getServices()) {
-            if (service.answersEmptyConnection(timeout.dividedBy(2))) {
-                // The first attempt discards the activity that precedes it.
-                probes.add(new LivenessProbe(
-                        "connection to service " + service.getName(),
-                        attemptIndex -> (proxy.pollServerActivity(service.getPort()) && attemptIndex > 0)
-                                || service.answersEmptyConnection(timeout)));
-            }
-        }
+        deployment
+                .getServices()
+                .forEach(service -> probes.add(new ConnectionProbe(service, proxy::pollServerActivity)));
         List<Host> hosts = List.copyOf(deployment.getHosts());
-        int expectedCode = hosts.isEmpty() ? NO_RESPONSE : requestStatusCode(hosts.getFirst());
-        if (expectedCode != NO_RESPONSE) {
-            long calibrationNs = context.gateway().getRecorder().getTimeNs();
-            probes.add(new LivenessProbe("status request", attemptIndex -> {
-                if (hosts.stream().noneMatch(host -> host.getMonitor().hasWaitedSince(calibrationNs))) {
-                    return true;
-                }
-                int code = requestStatusCode(hosts.get(attemptIndex % hosts.size()));
-                return code == HttpURLConnection.HTTP_NOT_FOUND || code == expectedCode;
-            }));
+        if (!hosts.isEmpty()) {
+            probes.add(new StatusProbe(
+                    hosts.stream().map(Host::getClient).toList(),
+                    timeNs -> hosts.stream().anyMatch(host -> host.getMonitor().hasWaitedSince(timeNs))));
         }
     }
 
-    /** The future completes once every probe is answered, or the deployment is stopped. */
-    public CompletableFuture<?> startProbes(Duration timeout) {
-        TaskScope tasks = context.tasks();
-        return tasks.forkCall(() -> {
-                    tasks.runInParallel(
-                            probes, probe -> probe.awaitAnswer(context.gateway().getRecorder(), tasks, timeout));
-                    return true;
-                })
-                .exceptionally(_ -> false);
+    /** Learns which probes the deployment answers. Its controls have just shown that it works. */
+    public void calibrateProbes(Plan plan) {
+        calibrateProbes(plan, 1);
     }
 
-    /** Another host could start the workflow at any time, so no cache can answer. */
-    private static int requestStatusCode(Host host) {
-        try {
-            var _ = host.getClient().getStatus(WorkflowIds.UNUSED_ID, 0);
-            return HttpURLConnection.HTTP_OK;
-        } catch (HostCallException e) {
-            return e.getStatus();
+    /** Repeats the calibration after the last fault. The future also completes if the deployment is stopped. */
+    public CompletableFuture<?> startFinalCalibration(Plan plan) {
+        return context.tasks()
+                .forkTask(() -> calibrateProbes(plan, FINAL_CALIBRATION_ATTEMPTS))
+                .handle((_, _) -> true);
+    }
+
+    /** The harness's own jump of the clocks can hang a correct engine. */
+    public void waiveAnswers() {
+        requiresAnswers = false;
+    }
+
+    /** Idempotent. */
+    public synchronized void startMonitoring(Plan plan, Supplier<Duration> accruedQuiet) {
+        remainingTime = plan.getQuietWindow();
+        if (monitoring == null) {
+            monitoring = context.tasks().forkTask(() -> monitorLiveness(plan, accruedQuiet));
+        }
+    }
+
+    /** Returns the part of the window that still lacks evidence, or zero if the deployment is stopped. */
+    public synchronized Duration getRemainingTime() {
+        return monitoring != null && monitoring.isDone() ? Duration.ZERO : remainingTime;
+    }
+
+    private void calibrateProbes(Plan plan, int maxAttemptCount) {
+        context.tasks().runInParallel(probes, probe -> probe.calibrateProbe(plan, maxAttemptCount));
+    }
+
+    private void monitorLiveness(Plan plan, Supplier<Duration> accruedQuiet) {
+        Recorder recorder = context.gateway().getRecorder();
+        Duration maxGap = plan.getProfile().windows().canaryLapse();
+        // A wait that continues is recorded once per stall threshold.
+        long waitLookbackNs =
+                Math.max(maxGap.toNanos(), 2 * context.stallThreshold().toNanos());
+        long startNs = recorder.getTimeNs();
+        LivenessTracker tracker = new LivenessTracker(
+                plan.getQuietWindow(), context.manifest().timings().redeliveryHorizon(), maxGap, startNs);
+        List<ProbeScheduler> schedulers = probes.stream()
+                .map(probe -> new ProbeScheduler(probe, context.tasks(), maxGap, startNs))
+                .toList();
+        long probingStartNs = Long.MAX_VALUE;
+        while (true) {
+            long nowNs = recorder.getTimeNs();
+            Duration quiet = accruedQuiet.get();
+            boolean isProbing = quiet.compareTo(plan.getQuietWindow()) >= 0 && !tracker.isComplete();
+            probingStartNs = isProbing ? Math.min(probingStartNs, nowNs) : Long.MAX_VALUE;
+            long commonEvidenceNs = nowNs;
+            for (ProbeScheduler scheduler : schedulers) {
+                // A host that has timed out may stop asking, so after any wait only an answer counts.
+                long evidenceNs = scheduler.pollEvidence(nowNs, isProbing ? startNs : nowNs - waitLookbackNs);
+                if (isProbing) {
+                    scheduler.startDueAttempt(nowNs, plan);
+                    if (!requiresAnswers || !scheduler.getProbe().isCalibrated()) {
+                        continue;
+                    }
+                    long unansweredNs = nowNs - Math.max(evidenceNs, probingStartNs);
+                    if (unansweredNs > plan.getDrainDeadline().toNanos()) {
+                        recorder.recordEvent(
+                                new ProbeUnanswered(scheduler.getProbe().getName(), unansweredNs));
+                    }
+                }
+                commonEvidenceNs = Math.min(commonEvidenceNs, evidenceNs);
+            }
+            tracker.addEvidence(commonEvidenceNs, probingStartNs);
+            tracker.limitLiveTime(quiet);
+            remainingTime = tracker.getRemainingTime();
+            Waits.sleepFor(POLL_INTERVAL);
         }
     }
 }

@@ -1,39 +1,20 @@
 package dev.effectcert.experiment.run;
 
-import dev.effectcert.evidence.Recorder;
-import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
-import dev.effectcert.supervisor.task.TaskScope;
-import dev.effectcert.supervisor.task.Waits;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import dev.effectcert.plan.Plan;
 
-/**
- * One source of evidence that a deployment can work. Thread-safe.
- *
- * @param attempt blocks, and returns whether it was answered; its argument counts the earlier unanswered attempts
- */
-record LivenessProbe(String name, IntPredicate attempt) {
-    private static final int ATTEMPTS_PER_TIMEOUT = 4;
+/** One source of evidence that a deployment can work. Thread-safe. */
+interface LivenessProbe {
+    String getName();
 
-    /**
-     * Records the wait once it has lasted {@code timeout}. The attempts overlap, because one that is lost or that meets a
-     * busy host proves no hang.
-     */
-    void awaitAnswer(Recorder recorder, TaskScope tasks, Duration timeout) {
-        long startNs = recorder.getTimeNs();
-        CompletableFuture<Boolean> answer = new CompletableFuture<>();
-        for (int count = 0; !answer.isDone(); count++) {
-            int attemptIndex = count;
-            tasks.startTask(() -> {
-                if (attempt.test(attemptIndex)) {
-                    answer.complete(true);
-                }
-            });
-            if (!Waits.awaitCompletion(answer, timeout.dividedBy(ATTEMPTS_PER_TIMEOUT))
-                    && count + 1 >= ATTEMPTS_PER_TIMEOUT) {
-                recorder.recordEvent(new ProbeUnanswered(name, recorder.getTimeNs() - startNs));
-            }
-        }
-    }
+    /** Blocks while it learns how the deployment answers. A failure never discards what an earlier call has learned. */
+    void calibrateProbe(Plan plan, int maxAttemptCount);
+
+    /** Returns whether the deployment has ever answered. Otherwise a missing answer proves nothing. */
+    boolean isCalibrated();
+
+    /** Returns whether the engine's own traffic replaces an answer. Waits before {@code waitsSinceNs} are ignored. */
+    boolean pollTraffic(long waitsSinceNs);
+
+    /** Blocks, and returns whether the probe was answered. */
+    boolean sendProbe(Plan plan);
 }

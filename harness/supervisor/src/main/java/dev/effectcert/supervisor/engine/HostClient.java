@@ -26,6 +26,7 @@ import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -120,8 +121,17 @@ public final class HostClient implements AutoCloseable {
                 abandoned.valueStream().map(JsonNode::intValue).distinct().toList());
     }
 
+    /** Returns the HTTP status of a status request, or empty if there is no response within {@code responseTimeout}. */
+    public OptionalInt requestStatusCode(String workflowId, Duration responseTimeout) {
+        Future<Response> result =
+                awaitResponse(client, HttpMethod.GET, Routes.WORKFLOWS + "/" + workflowId, null, responseTimeout);
+        return result.failed()
+                ? OptionalInt.empty()
+                : OptionalInt.of(result.result().status());
+    }
+
     public Health checkHealth() {
-        Future<Response> result = awaitResponse(healthClient, HttpMethod.GET, Routes.HEALTH, null);
+        Future<Response> result = awaitResponse(healthClient, HttpMethod.GET, Routes.HEALTH, null, timeout);
         if (result.failed()) {
             return result.cause() instanceof ConnectException && !(result.cause() instanceof ConnectTimeoutException)
                     ? Health.NOT_LISTENING
@@ -151,7 +161,7 @@ public final class HostClient implements AutoCloseable {
 
     private Response callHost(HttpClient pool, HttpMethod method, String path, @Nullable Buffer body)
             throws HostCallException {
-        Future<Response> result = awaitResponse(pool, method, path, body);
+        Future<Response> result = awaitResponse(pool, method, path, body, timeout);
         if (result.failed()) {
             throw new HostCallException(
                     method + " " + path + ": " + result.cause().getMessage());
@@ -163,16 +173,17 @@ public final class HostClient implements AutoCloseable {
         return response;
     }
 
-    private Future<Response> awaitResponse(HttpClient pool, HttpMethod method, String path, @Nullable Buffer body) {
+    private Future<Response> awaitResponse(
+            HttpClient pool, HttpMethod method, String path, @Nullable Buffer body, Duration responseTimeout) {
         RequestOptions options =
-                new RequestOptions().setMethod(method).setURI(path).setConnectTimeout(timeout.toMillis());
+                new RequestOptions().setMethod(method).setURI(path).setConnectTimeout(responseTimeout.toMillis());
         Promise<Response> result = Promise.promise();
         eventLoop.runOnContext(_ -> {
             long timerId = eventLoop
                     .owner()
                     .setTimer(
-                            timeout.toMillis(),
-                            _ -> result.tryFail("no response within " + timeout.toMillis() + " ms"));
+                            responseTimeout.toMillis(),
+                            _ -> result.tryFail("no response within " + responseTimeout.toMillis() + " ms"));
             result.future().onComplete(_ -> eventLoop.owner().cancelTimer(timerId));
             pool.request(options).onComplete(request -> sendRequest(request, body, result), result::tryFail);
         });

@@ -93,6 +93,10 @@ public final class Service extends Supervisor {
         }
     }
 
+    public boolean hasStoppedProcess() {
+        return getIncarnation().getProcess().hasStoppedMember();
+    }
+
     @Override
     protected EngineCommand prepareStart(int incarnation) {
         recorder.recordEvent(new ServiceStarting(getName()));

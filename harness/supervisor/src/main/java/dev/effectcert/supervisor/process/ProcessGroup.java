@@ -93,6 +93,11 @@ public final class ProcessGroup implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns whether a signal or a tracer has stopped a member. */
+    public boolean hasStoppedMember() {
+        return findMembers().stream().anyMatch(member -> Character.toUpperCase(member.state()) == 'T');
+    }
+
     public boolean isAlive() {
         CompletableFuture<?> pending = termination;
         return leader.isAlive() || (pending != null && !pending.isDone());

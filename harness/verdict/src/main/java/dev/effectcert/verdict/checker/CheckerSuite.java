@@ -129,10 +129,16 @@ public final class CheckerSuite {
                 .map(Recorded::id)
                 .toList();
         Predicate<Finding> citesDeadline = finding -> !Collections.disjoint(finding.records(), deadlines);
+        // The second record is an unanswered probe.
+        Predicate<Finding> namesCause = finding ->
+                finding.reason() == Reason.NEVER_QUIET || finding.records().size() > 1;
         boolean isEngineLate =
                 streamQuietViolations().anyMatch(citesDeadline.and(finding -> finding.reason() == Reason.NEVER_QUIET));
-        return finding ->
-                !(isEngineLate && finding.reason() == Reason.QUIET_NOT_OBSERVED && citesDeadline.test(finding));
+        boolean isCauseKnown = streamQuietViolations().anyMatch(citesDeadline.and(namesCause));
+        return finding -> finding.reason() != Reason.QUIET_NOT_OBSERVED
+                || !citesDeadline.test(finding)
+                || !isCauseKnown
+                || (!isEngineLate && namesCause.test(finding));
     }
 
     private Stream<Finding> streamQuietViolations() {

@@ -10,8 +10,10 @@ import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Profile;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.Recorded;
@@ -19,12 +21,14 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.RunLog;
 import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.text.Messages;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks, on each agent's own clock, that the run ended with a full quiet window. */
 record QuietWindow(RunHistory history) {
@@ -35,13 +39,21 @@ record QuietWindow(RunHistory history) {
         List<Recorded<DrainDeadlinePassed>> deadlines = history.log().listEvents(DrainDeadlinePassed.class);
         boolean wasEngineQuiet = deadlines.stream().allMatch(this::wasEngineQuiet);
         for (Recorded<DrainDeadlinePassed> deadline : deadlines) {
-            violations.add(Finding.createForRun(
-                    wasEngineQuiet ? Reason.QUIET_NOT_OBSERVED : Reason.NEVER_QUIET,
-                    "Agent %s stopped its hosts at the drain deadline%s."
+            Optional<Recorded<ProbeUnanswered>> probe =
+                    history.log().listEvents(ProbeUnanswered.class, deadline.getAgent()).stream()
+                            .filter(record -> record.timeNs() <= deadline.timeNs())
+                            .reduce((_, later) -> later);
+            String cause = probe.map(record -> ", because a %s was unanswered for %s"
                             .formatted(
-                                    deadline.getAgent(),
-                                    wasEngineQuiet ? ", although the engine was quiet in time" : ""),
-                    deadline.id()));
+                                    record.event().probe(),
+                                    Messages.formatDuration(record.event().durationNs())))
+                    .orElse(wasEngineQuiet ? ", although the engine was quiet in time" : "");
+            violations.add(new Finding(
+                    wasEngineQuiet ? Reason.QUIET_NOT_OBSERVED : Reason.NEVER_QUIET,
+                    null,
+                    "Agent %s stopped its hosts at the drain deadline%s.".formatted(deadline.getAgent(), cause),
+                    Stream.concat(Stream.of(deadline.id()), probe.map(Recorded::id).stream())
+                            .toList()));
         }
         for (int agent = 0; agent < history.run().agentCount(); agent++) {
             List<Recorded<?>> seals = new ArrayList<>(history.log().listEvents(Sealed.class, agent));
@@ -96,7 +108,7 @@ record QuietWindow(RunHistory history) {
         return findActiveFault(agent, window)
                 .or(() -> findCanaryLapse(agent, window))
                 .or(() -> requiresHosts
-                        ? findUnreadyHost(agent, window).or(() -> findHungHost(agent, window))
+                        ? findUnreadyHost(agent, window).or(() -> findHungHost(agent, window, getCanaryLapse()))
                         : Optional.empty());
     }
 
@@ -106,26 +118,31 @@ record QuietWindow(RunHistory history) {
                 .map(stall -> new TimeRange(stall.timeNs() - stall.event().durationNs(), stall.timeNs()))
                 .toList();
         return lastWindow.subtractRanges(labStalls).stream()
-                .anyMatch(period -> findHungHost(agent, period).isPresent());
+                .anyMatch(
+                        period -> findHungHost(agent, period, Profile.Windows.computeRestartThreshold(getCanaryLapse()))
+                                .isPresent());
     }
 
     /** A hung host sends no duplicate, so its silence proves nothing. The harness's own jump of the clocks can hang one. */
-    private Optional<String> findHungHost(int agent, TimeRange period) {
+    private Optional<String> findHungHost(int agent, TimeRange period, Duration threshold) {
         if (history.log().listEvents(ExperimentStarted.class).stream()
                 .anyMatch(start -> start.event().experiment().hasClockJump())) {
             return Optional.empty();
         }
-        long lapseNs = history.run().profile().windows().canaryLapse().toNanos();
         return history.log().listEvents(HostStalled.class, agent).stream()
                 .filter(stall -> period.intersectRange(new TimeRange(
                                         stall.timeNs() - stall.event().durationNs(), stall.timeNs()))
                                 .getLengthNs()
-                        > lapseNs)
+                        > threshold.toNanos())
                 .findFirst()
                 .map(stall -> "host %s sent nothing for %s"
                         .formatted(
                                 stall.event().sender().host(),
                                 Messages.formatDuration(stall.event().durationNs())));
+    }
+
+    private Duration getCanaryLapse() {
+        return history.run().profile().windows().canaryLapse();
     }
 
     private Optional<String> findActiveFault(int agent, TimeRange window) {
@@ -140,7 +157,7 @@ record QuietWindow(RunHistory history) {
     }
 
     private Optional<String> findCanaryLapse(int agent, TimeRange window) {
-        long lapseNs = history.run().profile().windows().canaryLapse().toNanos();
+        long lapseNs = getCanaryLapse().toNanos();
         List<TimeRange> canaries = history.log().listEvents(CanaryPlanted.class, agent).stream()
                 .map(canary -> new TimeRange(canary.timeNs(), canary.timeNs()))
                 .toList();
