@@ -22,5 +22,12 @@ It asserts the whole list of points, as that test did.
 In SQL only the order counted, so polls with an operation's own statement still displaced it. After the eighth request, one with a word that no earlier one had is now a further variant:
 `shouldNumberOperationsAfterPollsWithTheSameStatement`. No such engine was run.
 
-**Open.** A thirteenth operation of one shape and step gets no fault (`knownIssueThirteenthOperationOfOneShapeIsNoPoint`), nor does one after eight polls that differs from them only in numbers.
+**An operation that differs only in numbers** still got no fault after eight polls. The Python example was given 12 to 19 polls of `POST /apply` with `op: 0`, and then an unfenced reset with `op: 1`.
+It passed the delays at that route, and now fails; its fenced twin passes.
+
+`ValueVariants` splits requests with equal words into fields. A new value in a field that has repeated a value three times is a variant, so a poll's counter is none. The variant's number is a digest of the field's
+index and value. Numbering in order was rejected: a clock in whole seconds would renumber the operation in each run. With a digest, such a variant is in only one trace, and so is no point.
+The test is `shouldKeepOperationsThatDifferFromManyPollsOnlyInANumber`, with text and binary numbers. A length field can add a needless optional point.
+
+**Open.** A thirteenth operation of one shape and step gets no fault (`knownIssueThirteenthOperationOfOneShapeIsNoPoint`), nor does one after eight polls that differs only in a field that changed with every poll.
 Without a limit, each poll with a random word or a counter would add about 25 experiments.

@@ -30,7 +30,7 @@ public final class PointMatcher {
     private final Set<Long> namingTransactions = new HashSet<>();
     private final Set<Long> transactionsWithRows = new HashSet<>();
     private final Map<ShapeAtStep, Variants> variantsByShape = new HashMap<>();
-    private final Map<Long, Integer> variantsByExchange = new HashMap<>();
+    private final Map<Long, List<Integer>> variantsByExchange = new HashMap<>();
     private final Map<ShapeAtStep, Integer> opaqueRequestCounts = new HashMap<>();
     private final Map<Long, Point> opaqueRequestsByExchange = new HashMap<>();
     /** By connection id. */
@@ -79,11 +79,11 @@ public final class PointMatcher {
                     case ANY -> true;
                 })
                 .map(filter -> new Point(kind, effectCount, message.shape(), filter));
-        int variant = assignVariant(message, effectCount, isPeriodic);
-        Point variantPoint = new Point(kind, effectCount, message.shape(), Filter.NAMES_WORKFLOW, variant);
+        Stream<Point> variantPoints = assignVariants(message, effectCount, isPeriodic).stream()
+                .map(variant -> new Point(kind, effectCount, message.shape(), Filter.NAMES_WORKFLOW, variant));
         Stream<Point> opaquePoint = findOpaqueRequest(message, effectCount, isPeriodic).stream()
                 .map(request -> new Point(kind, effectCount, request.shape(), Filter.ANY, request.variant()));
-        return Stream.of(points, opaquePoint, Stream.of(variantPoint).filter(_ -> variant > 1))
+        return Stream.of(points, opaquePoint, variantPoints)
                 .flatMap(matches -> matches)
                 .toList();
     }
@@ -108,8 +108,8 @@ public final class PointMatcher {
         return Optional.ofNullable(opaqueRequestsByExchange.get(message.exchangeId()));
     }
 
-    /** Tells apart the operations that share a statement, a route or a command. Returns 0 if {@code message} has no variant. */
-    private int assignVariant(Message message, int effectCount, boolean isPeriodic) {
+    /** Tells apart the operations that share a statement, a route or a command. */
+    private List<Integer> assignVariants(Message message, int effectCount, boolean isPeriodic) {
         boolean isSql = message.protocol() == Protocol.POSTGRES || message.protocol() == Protocol.MYSQL;
         // Only the reply to a poll names the workflow that it grants.
         boolean startsOperation = message.kind() == Message.Kind.REQUEST
@@ -119,10 +119,11 @@ public final class PointMatcher {
                     .results()
                     .map(MatchResult::group)
                     .collect(Collectors.toSet());
+            variantsByShape.keySet().removeIf(shape -> shape.effectCount() < effectCount);
             Variants variants = variantsByShape.computeIfAbsent(
                     new ShapeAtStep(message.shape(), effectCount), _ -> new Variants(isSql));
-            variantsByExchange.put(message.exchangeId(), variants.assignVariant(words, isPeriodic));
+            variantsByExchange.put(message.exchangeId(), variants.assignVariants(message.content(), words, isPeriodic));
         }
-        return variantsByExchange.getOrDefault(message.exchangeId(), 0);
+        return variantsByExchange.getOrDefault(message.exchangeId(), List.of());
     }
 }

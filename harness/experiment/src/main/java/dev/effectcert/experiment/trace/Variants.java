@@ -1,7 +1,9 @@
 package dev.effectcert.experiment.trace;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -16,6 +18,7 @@ final class Variants {
     private final boolean isSql;
     private final Map<Set<String>, Integer> latestVariantsByWords = new HashMap<>();
     private final Set<String> statementWords = new HashSet<>();
+    private final Map<Set<String>, ValueVariants> valueVariantsByWords = new HashMap<>();
     private int repetitionCount;
     private int latestStatementVariant;
 
@@ -23,8 +26,23 @@ final class Variants {
         this.isSql = isSql;
     }
 
+    /** Returns the variants of the next request, which has {@code content} and in it {@code words}. The first has none. */
+    List<Integer> assignVariants(String content, Set<String> words, boolean isPeriodic) {
+        List<Integer> variants = new ArrayList<>();
+        if (!isPeriodic) {
+            variants.addAll(valueVariantsByWords
+                    .computeIfAbsent(words, _ -> new ValueVariants())
+                    .assignVariants(content));
+        }
+        int variant = assignVariant(words, isPeriodic);
+        if (variant > 1) {
+            variants.add(variant);
+        }
+        return variants;
+    }
+
     /** Returns the variant of a request with {@code words}, from 1, or 0 if the shape has too many operations. */
-    int assignVariant(Set<String> words, boolean isPeriodic) {
+    private int assignVariant(Set<String> words, boolean isPeriodic) {
         if (isSql) {
             return assignStatementVariant(words, isPeriodic);
         }

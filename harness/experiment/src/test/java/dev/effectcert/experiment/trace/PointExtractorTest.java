@@ -312,6 +312,42 @@ class PointExtractorTest {
                 .endsWith(8, 8, 9, 9, 10, 10);
     }
 
+    @ParameterizedTest
+    @CsvSource({"POSTGRES, false", "POSTGRES, true", "MYSQL, true", "RESP, false"})
+    void shouldKeepOperationsThatDifferFromManyPollsOnlyInANumber(Protocol protocol, boolean isBinary) {
+        Run[] runs = Stream.of(6, 20, 50)
+                .map(pollCount -> {
+                    Run run = new Run();
+                    run.protocol = protocol;
+                    for (int index = 0; index < pollCount + 2; index++) {
+                        int operation = Math.max(0, index - pollCount + 1);
+                        long epochSeconds = 1_800_000_000L + pollCount * 100L + index / 5;
+                        String code = isBinary ? "\0\0\0" + (char) operation : String.valueOf(operation);
+                        run.addExchange(
+                                0, "CALL", "apply %d %d workflow-1 %s".formatted(index, epochSeconds, code), "");
+                    }
+                    return run;
+                })
+                .toArray(Run[]::new);
+
+        List<Point> points = extractTrace(BASE, runs).points();
+
+        for (int offset = 1; offset <= 4; offset++) {
+            List<Point> pointsOfMessage = new ArrayList<>(points);
+            for (Run run : runs) {
+                int index = run.observations.size() - offset;
+                pointsOfMessage.retainAll(run.observations.get(index).points());
+                run.observations.subList(0, index).forEach(earlier -> pointsOfMessage.removeAll(earlier.points()));
+            }
+            assertThat(pointsOfMessage)
+                    .as("points first reached at message -%d", offset)
+                    .hasSize(1);
+        }
+        assertThat(points)
+                .as("8 exchanges by their order, and the 2 operations")
+                .hasSize(20);
+    }
+
     /** The limit bounds the experiments of an engine whose every request has a random word. */
     @Test
     void knownIssueThirteenthOperationOfOneShapeIsNoPoint() {

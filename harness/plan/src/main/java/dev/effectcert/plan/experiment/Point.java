@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param step for a message, the number of steps with an effect so far; otherwise the index of the step
  * @param shape for a message, the shape of its request; otherwise empty
  * @param filter tells the workflow's messages from others of the same shape
- * @param variant numbers the workflow's requests of this step and shape, other than heartbeats, from 2; null matches any
+ * @param variant numbers the workflow's requests of this step and shape, other than heartbeats, from 2, or is a digest of a
+ *     value that tells one apart; null matches any
  */
 public record Point(
         Kind kind,
