@@ -206,7 +206,7 @@ public enum Reason {
             "Have another host take over within recoveryDeadline, or omit takeoverTimeout if none ever does."),
     BRANCHES_NOT_CONCURRENT(
             UNOBSERVABLE,
-            "No branch delivered while its sibling was held at the gate.",
+            "No branch ran while its sibling was held at the gate.",
             "Run steps concurrently once their dependencies are complete, or remove the parallel-branches capability."),
     SCENARIO_NOT_STAGED(
             UNOBSERVABLE,

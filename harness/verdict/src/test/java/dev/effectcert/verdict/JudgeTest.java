@@ -23,6 +23,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
+import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
@@ -90,6 +91,20 @@ class JudgeTest {
         assertThat(verdict.getResult(PARALLEL_BRANCHES))
                 .extracting(RequirementResult::status, RequirementResult::reason)
                 .containsExactly(Status.INAPPLICABLE, CAPABILITY_NOT_DECLARED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, SATISFIED", "3005, BRANCHES_NOT_CONCURRENT"})
+    void shouldJudgeBranchesThatSendTogetherByTheirGateEntries(long siblingEntryMs, Reason expected) {
+        History history = History.create(Guarantee.EXACTLY_ONCE).removeEvents(GateOpened.class, _ -> true);
+        var branch = history.scriptScenario(StagedWorkflows.Role.BRANCHES)
+                .holdAtGate(A, "first", 10, 3000)
+                .sendEffect(A, "first", 3010);
+        new StepScript(history, branch.step + 1)
+                .holdAtGate(A, "sibling", siblingEntryMs, siblingEntryMs + 1)
+                .sendEffect(A, "sibling", 3020);
+
+        assertThat(history.judgeRun().getResult(PARALLEL_BRANCHES).reason()).isEqualTo(expected);
     }
 
     @Test

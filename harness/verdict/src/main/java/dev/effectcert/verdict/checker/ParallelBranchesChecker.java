@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Finding;
@@ -40,9 +41,12 @@ final class ParallelBranchesChecker implements Checker {
             firstBranchOpening = step.listEvents(GateOpened.class).stream().findFirst();
             firstBranchOpening.ifPresent(opening -> openings.add(opening.id()));
         } else if (workflow.branched() && index == SECOND_BRANCH) {
+            // An engine may commit and send the effects of both branches together.
+            List<Recorded<?>> activity = new ArrayList<>(step.getAttempts());
+            activity.addAll(step.listEvents(GateEntered.class));
             hasConcurrentBranches |= firstBranchOpening.stream()
-                    .anyMatch(opening -> step.getAttempts().stream()
-                            .anyMatch(attempt -> history.clocks().isBefore(attempt, opening)));
+                    .anyMatch(opening -> activity.stream()
+                            .anyMatch(record -> history.clocks().isBefore(record, opening)));
         }
     }
 
@@ -59,7 +63,7 @@ final class ParallelBranchesChecker implements Checker {
             findings.accept(new Finding(
                     Reason.BRANCHES_NOT_CONCURRENT,
                     null,
-                    "%s branches were held at the gate, and no sibling delivered before the gate opened."
+                    "%s branches were held at the gate, and no sibling ran before the gate opened."
                             .formatted(openings.size()),
                     openings));
         }
