@@ -26,8 +26,6 @@ public final class BypassMonitor {
     private static final int IDLE_TIME_PER_POLL_TIME = 9;
 
     private static final Duration PAUSE_DURATION = Duration.ofMillis(10);
-    /** Bounds the cost for an engine whose services open short connections to each other. */
-    private static final Duration MAX_TOTAL_PAUSE = Duration.ofSeconds(10);
 
     private final Deployment deployment;
     private final LinkProxy proxy;
@@ -63,10 +61,10 @@ public final class BypassMonitor {
     }
 
     private Optional<String> awaitBypass() {
-        Duration totalPause = Duration.ZERO;
-        while (!stopRequest.isDone() && totalPause.compareTo(MAX_TOTAL_PAUSE) < 0) {
+        PauseBudget budget = new PauseBudget();
+        while (!stopRequest.isDone()) {
             long pollStartNs = System.nanoTime();
-            if (!pollDirectConnections()) {
+            if (!budget.needsPause(pollDirectConnections()) || !areServicesReady()) {
                 awaitUnixConnection(Deadline.fromTimeout(
                         POLL_INTERVAL.plusNanos((System.nanoTime() - pollStartNs) * IDLE_TIME_PER_POLL_TIME)));
                 continue;
@@ -77,8 +75,7 @@ public final class BypassMonitor {
                 return bypass;
             }
             Duration pause = Duration.ofNanos(System.nanoTime() - pauseStartNs);
-            totalPause = totalPause.plus(pause);
-            Waits.sleepFor(pause);
+            Waits.awaitCompletion(stopRequest, budget.addPause(pause));
         }
         return Optional.empty();
     }
@@ -123,7 +120,11 @@ public final class BypassMonitor {
                 .map(Service::getIncarnation)
                 .filter(Incarnation::isReady)
                 .toList();
-        return hasNewConnection && readyServices.size() == services.size() && readyServices.equals(previousServices);
+        return hasNewConnection && areServicesReady() && readyServices.equals(previousServices);
+    }
+
+    private boolean areServicesReady() {
+        return readyServices.size() == deployment.getServices().size();
     }
 
     /** It takes no reservation, which would make a planned crash of the services skip them. */
