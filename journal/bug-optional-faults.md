@@ -41,6 +41,19 @@ They are now repeated: `ExperimentSchedulerTest.shouldGiveOptionalExperimentTwoA
 
 **Cost.** A certifying run needs libfaketime on every agent.
 
+## Periodic messages, clocks and time zones (D10, J22)
+
+**D10.** A fault at a message that may not recur got two attempts, and a required one six. A message that comes in 70% of the runs thus missed 9% of its faults. A single fault there now gets six too,
+which leaves 0.07% (`ExperimentSchedulerTest.shouldRetryByStatus`). Requiring it would apply no further fault. It would only block after six misses, and then a broken engine and its
+correct twin have the same records, since neither sent the message. That attempt was made, and blocked a correct engine (80fde609). The cost is up to four more fault-free workflows for each such experiment.
+
+**The zone.** Schedules ran only east of UTC, where a local time that is taken for UTC lies in the future. A Redis engine that compares the two at start-up, and so repeats ticks only west of UTC, passed.
+Six required outages now run at -09:30, and it fails (`CapabilityEnumeratorTest.shouldRequireOutagesOfAScheduleWestOfUtc`). Alternating the zones was rejected, since it would halve the faults in the east.
+
+**Late duplicates.** Take a Go engine with an hourly rescuer, or one whose thread sleeps for the hour, and a twin without the defect. Neither reads the shifted clock, so both leave the same records until
+the hour has passed. Requiring the clock faults would block both, Temporal among them, and detect nothing. The same holds for a step timeout above every hold, and for the next change of daylight saving time.
+A longer `quietFloor` or `recoveryDeadline` moves that bound, but no finite run removes it. Shifting a Go program's clock needs a tracer or a virtual machine, which was not tried.
+
 **Open.** `EnumeratorTest.knownIssuePassDoesNotNeedEveryFault` shows the first three.
 
 | Still optional | Why requiring it is wrong |

@@ -18,7 +18,6 @@ import static dev.effectcert.verdict.Requirement.CRASH_RECOVERY;
 import static dev.effectcert.verdict.Requirement.DELIVERY_WORKS;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.plan.Fault;
 import org.junit.jupiter.api.Test;
@@ -93,16 +92,14 @@ class ManifestContradictionTest {
         MistakeScripts.withholdAck(true).completeWorkflow(1100).assertReasons(BOUNDED_REDELIVERY);
     }
 
-    /** The id of a first run can legitimately be the logical id with a run number, which looks the same. */
+    /** Every step of such an engine enters its gate, which tells the two histories apart. */
     @Test
-    void knownIssueExecutionIdDerivedFromTheStepHidesAnUngatedRepeat() {
-        var script = History.create(AT_MOST_ONCE).scriptLoadStep().sendEffect(A, "run-of-step", 10, 20);
+    void shouldTellAnAtMostOnceRepeatUnderDerivedIdsFromAResend() {
+        var script = runBody(History.create(AT_MOST_ONCE).scriptLoadStep(), A, "run-of-step", 10)
+                .sendEffect(A, "run-of-step", 20);
+        assertThat(script.history.judgeRun().outcome()).isEqualTo(Outcome.PASS);
 
-        assertThatThrownBy(() -> assertThat(script.history.judgeRun().outcome())
-                        .as("a second run under the first one's ids")
-                        .isNotEqualTo(Outcome.PASS))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("a second run under the first one's ids");
+        runBody(script, A, "run-of-step", 30).assertReasons(Requirement.STABLE_IDENTITY, Reason.EXECUTION_ID_REUSED);
     }
 
     @Test

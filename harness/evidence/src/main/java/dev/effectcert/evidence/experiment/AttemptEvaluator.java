@@ -3,6 +3,7 @@ package dev.effectcert.evidence.experiment;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
@@ -33,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Derives the status of one attempt from its records, the first of which is its {@link ExperimentStarted}. */
 final class AttemptEvaluator {
@@ -71,12 +73,20 @@ final class AttemptEvaluator {
 
     /**
      * The steps before the first tested one only prepare the workflow. Storing a long workflow can stall a host in every
-     * attempt, and the first gate entry shows that the engine has continued.
+     * attempt, and the entry to that step's gate shows that the engine has continued.
      */
     private long findTestStartNs() {
+        int firstTestedStep = records.stream()
+                .flatMap(record -> record.event() instanceof WorkflowDeclared declaration
+                        ? declaration.gatedSteps().stream()
+                        : Stream.empty())
+                .findFirst()
+                .orElse(0);
         return records.stream()
                 .takeWhile(record -> !(record.event() instanceof PointReached))
-                .filter(record -> experiment.workflow().firstTestedStep() > 0 && record.event() instanceof GateEntered)
+                .filter(record -> experiment.workflow().firstTestedStep() > 0
+                        && record.event() instanceof GateEntered entry
+                        && entry.step() >= firstTestedStep)
                 .findFirst()
                 .orElse(records.getFirst())
                 .timeNs();

@@ -41,6 +41,7 @@ final class CellWorkflows {
     private final Recorder recorder;
     private final CellHooks hooks;
     private final int agent;
+    private final boolean gatesEveryStep;
     private final IntFunction<String> tokens;
     private final IntFunction<String> payloads;
     private final List<State> states = new CopyOnWriteArrayList<>();
@@ -65,7 +66,7 @@ final class CellWorkflows {
             this.workflow = workflow;
             this.wireForm = wireForm;
             schedule = spec.waitKind() == WaitKind.TICK
-                    ? TickSchedules.createSchedule(wireForm, spec.waitTime(), Instant.now())
+                    ? TickSchedules.createSchedule(wireForm, spec.waitTime(), spec.timeZone(), Instant.now())
                     : null;
             needsSignal = spec.waitKind() == WaitKind.SIGNAL;
         }
@@ -73,10 +74,16 @@ final class CellWorkflows {
 
     /** {@code tokens} and {@code payloads} take the index of a step. */
     CellWorkflows(
-            Recorder recorder, CellHooks hooks, int agent, IntFunction<String> tokens, IntFunction<String> payloads) {
+            Recorder recorder,
+            CellHooks hooks,
+            int agent,
+            boolean gatesEveryStep,
+            IntFunction<String> tokens,
+            IntFunction<String> payloads) {
         this.recorder = recorder;
         this.hooks = hooks;
         this.agent = agent;
+        this.gatesEveryStep = gatesEveryStep;
         this.tokens = tokens;
         this.payloads = payloads;
     }
@@ -104,7 +111,7 @@ final class CellWorkflows {
                         tokens.apply(step),
                         planned.padPayload(payloads.apply(step)),
                         planned.getDependencies(step),
-                        gatedSteps.contains(step),
+                        gatesEveryStep || gatedSteps.contains(step),
                         spec.getDelayMs(step - firstStep),
                         spec.awaitsSignal(step - firstStep)))
                 .toList();

@@ -10,6 +10,7 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.fault.AppliedFault;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.workflow.WorkflowFactory;
 import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.gateway.StepTokens;
@@ -79,7 +80,12 @@ final class ProcessCell implements Cell, AutoCloseable {
         Plan emptyPlan = plan.createCellPlan(
                 new HostGroup(agent, 0, HOST_COUNT), List.of(), List.of(), Collections.emptySortedSet());
         workflows = new CellWorkflows(
-                recorder, hooks, agent, step -> tokens.mintCellToken(number, step), emptyPlan::getPayload);
+                recorder,
+                hooks,
+                agent,
+                WorkflowFactory.gatesEveryStep(plan.getManifest()),
+                step -> tokens.mintCellToken(number, step),
+                emptyPlan::getPayload);
         clocks = new CellClocks(null, recorder);
         faults = new CellFaults(recorder, deployment, tasks, agent);
     }

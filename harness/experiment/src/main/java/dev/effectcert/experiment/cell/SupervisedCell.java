@@ -6,6 +6,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.interpreter.CellExplorer;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
@@ -110,8 +111,14 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         if (canShiftClocks && experiment.hasClockJump()) {
             runFinalExperiment(experiment);
         } else {
-            explorer.runExperiment(experiment);
-            cleanCell();
+            int attemptCount = 0;
+            do {
+                explorer.runExperiment(experiment, attemptCount++ % ProcessCell.HOST_COUNT);
+                cleanCell();
+            } while (isClean
+                    && attemptCount < TakeoverAttempts.MAX_ATTEMPT_COUNT
+                    && TakeoverAttempts.lacksTakeover(
+                            cell.getManifest(), listAttempts().getLast()));
         }
         // A stall is recorded when it ends, so the status is derived last.
         ExperimentAttempt attempt = listAttempts().getLast();
@@ -124,7 +131,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         if (!hasRunControls) {
             cleanCell();
         }
-        explorer.runExperiment(experiment);
+        explorer.runExperiment(experiment, TestedWorkflow.FIRST_HOST);
         cell.finishWorkflows();
         isClean = false;
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitKind what step 1 waits for, if anything
  * @param waitTime the delay of a timer, or the period of a schedule; otherwise zero
  * @param payloadBytes the size to which each payload is padded, if any
+ * @param timeZone that of a schedule, if it is not the default
  */
 public record WorkflowSpec(
         int stepCount,
@@ -23,7 +24,8 @@ public record WorkflowSpec(
         int minIdLength,
         @Nullable WaitKind waitKind,
         Duration waitTime,
-        @Nullable Integer payloadBytes) {
+        @Nullable Integer payloadBytes,
+        @Nullable String timeZone) {
     static final int WAITING_STEP = 1;
 
     public WorkflowSpec {
@@ -36,7 +38,7 @@ public record WorkflowSpec(
     /** Creates a workflow in which no step waits. */
     public WorkflowSpec(
             int stepCount, boolean branched, boolean awaitsDispatch, List<Integer> gatedSteps, int minIdLength) {
-        this(stepCount, branched, awaitsDispatch, gatedSteps, minIdLength, null, Duration.ZERO, null);
+        this(stepCount, branched, awaitsDispatch, gatedSteps, minIdLength, null, Duration.ZERO, null, null);
     }
 
     int getDelayMs(int stepIndex) {

@@ -106,8 +106,8 @@ record CapabilityChecks(Manifest manifest, CheckDriver driver, CheckHooks hooks)
                 TickSchedules.chooseTickCount(timings),
                 (_, token) -> new Step(token, CheckDriver.PAYLOAD, List.of(), false),
                 false);
-        RecurringSchedule schedule =
-                TickSchedules.createSchedule(ticks.definition(), TickSchedules.choosePeriod(timings), Instant.now());
+        RecurringSchedule schedule = TickSchedules.createSchedule(
+                ticks.definition(), TickSchedules.choosePeriod(timings), /* timeZone= */ null, Instant.now());
         for (int host : CheckDeployment.HOSTS) {
             driver.sendRequest(
                     host,

@@ -9,6 +9,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
 import dev.effectcert.experiment.trace.PointExtractor;
@@ -87,8 +88,8 @@ public final class CellExplorer {
     }
 
     /** Returns with every action healed. Whether {@code experiment} landed is derived from the cell's records. */
-    public void runExperiment(Experiment experiment) {
-        var _ = interpretExperiment(experiment, /* isTraced= */ false);
+    public void runExperiment(Experiment experiment, int firstDispatchHost) {
+        var _ = interpretExperiment(experiment, firstDispatchHost, /* isTraced= */ false);
     }
 
     /** Returns whether a fault-free workflow completes. Some checks first submit that of an earlier check again. */
@@ -106,6 +107,10 @@ public final class CellExplorer {
     }
 
     private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
+        return interpretExperiment(experiment, TestedWorkflow.FIRST_HOST, isTraced);
+    }
+
+    private Interpreter interpretExperiment(Experiment experiment, int firstDispatchHost, boolean isTraced) {
         if (needsIdleBaseline) {
             observeMessages(idleTraffic::addIdleMessage);
             Waits.sleepFor(isTraced ? times.getExpiryTime() : times.getHeartbeatTime());
@@ -115,7 +120,7 @@ public final class CellExplorer {
         if (hasFaults) {
             cell.getRecorder().recordEvent(new ExperimentStarted(experiment));
         }
-        Interpreter interpreter = new Interpreter(cell, times, idleTraffic, experiment, isTraced);
+        Interpreter interpreter = new Interpreter(cell, times, idleTraffic, experiment, firstDispatchHost, isTraced);
         cell.setListener(interpreter);
         RequestTranscript transcript =
                 new RequestTranscript(interpreter.getWorkflow().id());

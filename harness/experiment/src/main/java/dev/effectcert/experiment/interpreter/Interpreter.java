@@ -50,6 +50,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private final Cell cell;
 
     private final HoldTimes times;
+    private final int firstDispatchHost;
     private final boolean isTraced;
     /** Branches that left their gates together would interleave their messages and effects differently in each run. */
     private final boolean tracesBranches;
@@ -76,9 +77,16 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private int lastExecutor = TestedWorkflow.FIRST_HOST;
 
     /** If {@code isTraced}, it keeps its observations, and holds each gate after the last fault past a heartbeat. */
-    Interpreter(Cell cell, HoldTimes times, IdleTraffic idleTraffic, Experiment experiment, boolean isTraced) {
+    Interpreter(
+            Cell cell,
+            HoldTimes times,
+            IdleTraffic idleTraffic,
+            Experiment experiment,
+            int firstDispatchHost,
+            boolean isTraced) {
         this.cell = cell;
         this.times = times;
+        this.firstDispatchHost = firstDispatchHost;
         this.isTraced = isTraced;
         tracesBranches = isTraced && experiment.workflow().branched();
         injections = new InjectionSequence(experiment.injections());
@@ -91,7 +99,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         workflow = TestedWorkflow.create(cell, times, experiment.workflow(), awaitsDispatch);
         waits = new WaitDriver(experiment.workflow().waitKind(), times, workflow, injections, cell.getRecorder());
         background = new BackgroundWorkflows(cell);
-        setup = new Setup(experiment, times, background, cell.getHostCount());
+        setup = new Setup(experiment, isTraced, times, background, cell.getHostCount());
         matcher = new PointMatcher(workflow.getDeclaration().id());
         sinceProgress = new Stopwatch(cell.getRecorder());
         sinceEffect = new Stopwatch(cell.getRecorder());
@@ -117,7 +125,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             hasStarted = true;
             passPoint(Point.SUBMISSION, new Trigger(cell.getSender(lastExecutor)));
         }
-        setup.pollSettledGate().ifPresent(this::passGate);
+        setup.pollSettledGate(workflow.getEffectCount(), sinceEffect).ifPresent(this::passGate);
         injections.streamStarted().forEach(ActiveInjection::advanceInjection);
         if (isAwaited(Point.PREVIOUS_FAULT) || (isAwaited(Point.WAIT) && waits.isAtWaitPoint())) {
             startInjection(new Trigger(cell.getSender(lastExecutor)));
@@ -186,6 +194,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
     public synchronized void onGateEntry(Sender sender, int step, String executionId, PendingResponse response) {
         if (!isTestedStep(step)) {
             background.enterGate(sender.host(), step, response);
+            return;
+        }
+        if (!workflow.hasGatePoint(step)) {
+            response.sendResponse();
             return;
         }
         Gate gate = workflow.holdGate(workflow.toStepIndex(step), sender, response);
@@ -342,7 +354,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** A status request can share a statement with a claim, so none is sent while the engine's own messages matter. */
     private void advanceClient() {
         if (!injections.isApplying()) {
-            workflow.advanceSubmission(times.getSettleTime());
+            workflow.advanceSubmission(firstDispatchHost, times.getSettleTime());
         }
         boolean awaitsMessage = injections
                 .findNextPoint()

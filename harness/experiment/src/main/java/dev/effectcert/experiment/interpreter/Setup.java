@@ -3,7 +3,10 @@ package dev.effectcert.experiment.interpreter;
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Precondition;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,15 +23,25 @@ final class Setup {
     private final BackgroundWorkflows background;
     private final int hostCount;
     private final List<Gate> settlingGates = new ArrayList<>();
+    private final boolean awaitsOutbox;
     private boolean isComplete;
 
-    Setup(Experiment experiment, HoldTimes times, BackgroundWorkflows background, int hostCount) {
+    Setup(Experiment experiment, boolean isTraced, HoldTimes times, BackgroundWorkflows background, int hostCount) {
         this.experiment = experiment;
         this.times = times;
         this.background = background;
         this.hostCount = hostCount;
-        isComplete = experiment.precondition() != Precondition.SETTLED_STEP
-                || experiment.injections().isEmpty();
+        List<Injection> injections = experiment.injections();
+        awaitsOutbox = experiment.precondition() == Precondition.NONE && needsEmptyOutbox(injections, isTraced);
+        isComplete = !awaitsOutbox && (experiment.precondition() != Precondition.SETTLED_STEP || injections.isEmpty());
+    }
+
+    /** A message's point counts the effects so far, so those after a failed body would race with an asynchronous outbox. */
+    private static boolean needsEmptyOutbox(List<Injection> injections, boolean isTraced) {
+        return !injections.isEmpty()
+                && injections.getFirst().action() == ActionKind.FAIL_BODY
+                && injections.getFirst().point().step() > 0
+                && (isTraced || injections.getLast().point().kind().isMessage());
     }
 
     /** Returns whether the first point can be reached. */
@@ -66,13 +79,15 @@ final class Setup {
     }
 
     /** Returns, once, the latest execution at the gate whose hold has just settled the earlier steps. */
-    Optional<Gate> pollSettledGate() {
-        if (isComplete
-                || settlingGates.isEmpty()
-                || !settlingGates.getFirst().age().hasReached(times.getExpiryTime())) {
+    Optional<Gate> pollSettledGate(int effectCount, Stopwatch sinceEffect) {
+        if (isComplete || settlingGates.isEmpty()) {
             return Optional.empty();
         }
-        isComplete = true;
-        return Optional.of(settlingGates.getLast());
+        Gate gate = settlingGates.getFirst();
+        isComplete = awaitsOutbox
+                ? (effectCount >= gate.step() && sinceEffect.hasReached(times.getSettleTime()))
+                        || gate.age().hasReached(times.getHeartbeatTime())
+                : gate.age().hasReached(times.getExpiryTime());
+        return isComplete ? Optional.of(settlingGates.getLast()) : Optional.empty();
     }
 }

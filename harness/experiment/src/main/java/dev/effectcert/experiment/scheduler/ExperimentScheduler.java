@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.ArrayList;
@@ -205,7 +206,14 @@ public final class ExperimentScheduler implements JobSource {
                 || state.inapplicableAgents.size() >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT) {
             return 1;
         }
-        return state.isRequired || state.undisturbedAgents.size() < ExperimentAttempt.MIN_UNDISTURBED_COUNT
+        // A pass does not need a message that may not recur, but it gets as many chances as one that must.
+        List<Injection> injections = result.job().experiment().injections();
+        boolean hasMissedMessage = result.status() == Status.POINT_NOT_REACHED
+                && injections.size() == 1
+                && injections.getFirst().point().kind().isMessage();
+        return state.isRequired
+                        || hasMissedMessage
+                        || state.undisturbedAgents.size() < ExperimentAttempt.MIN_UNDISTURBED_COUNT
                 ? MAX_REQUIRED_ATTEMPTS
                 : 1;
     }

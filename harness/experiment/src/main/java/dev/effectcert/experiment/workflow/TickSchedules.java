@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the schedules of experiments and of the contract check. */
 public final class TickSchedules {
@@ -34,9 +35,14 @@ public final class TickSchedules {
     }
 
     /** Returns a schedule with the id and the steps of {@code workflow}, whose first tick is the last one up to {@code now}. */
-    public static RecurringSchedule createSchedule(Workflow workflow, Duration period, Instant now) {
+    public static RecurringSchedule createSchedule(
+            Workflow workflow, Duration period, @Nullable String timeZone, Instant now) {
         long startEpochMs = now.toEpochMilli() - now.toEpochMilli() % period.toMillis();
         return new RecurringSchedule(
-                workflow.workflowId(), (int) period.toSeconds(), TIME_ZONE, startEpochMs, workflow.steps());
+                workflow.workflowId(),
+                (int) period.toSeconds(),
+                Objects.requireNonNullElse(timeZone, TIME_ZONE),
+                startEpochMs,
+                workflow.steps());
     }
 }

@@ -148,7 +148,7 @@ final class FakeCell implements Cell, Interception {
             Injection... injections) {
         idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
         Experiment experiment = new Experiment(shape, precondition, List.of(injections));
-        interpreter = new Interpreter(this, times, idleTraffic, experiment, isTraced);
+        interpreter = new Interpreter(this, times, idleTraffic, experiment, 0, isTraced);
         interpreter.advanceExperiment();
     }
 

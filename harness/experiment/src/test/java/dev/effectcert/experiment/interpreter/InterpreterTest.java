@@ -82,6 +82,37 @@ class InterpreterTest {
                 .contains("claim", "commit");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 300", "false, 1100"})
+    void shouldFailABodyOnlyAfterTheOutboxHasSentOrAHeartbeatTimeHasPassed(boolean isSent, int expectedDelayMs) {
+        Point retry = new Point(Point.Kind.REQUEST, 1, "retry", Point.Filter.ANY);
+        FakeCell cell = new FakeCell(
+                new Injection(Point.atStep(Point.Kind.GATE, 1), ActionKind.FAIL_BODY, Release.AT_ONCE),
+                new Injection(retry, ActionKind.DELAY_MESSAGE, Release.COMPLETION));
+        Response gate = cell.enterGate(0, 1);
+        cell.advanceClock(1200);
+        if (isSent) {
+            cell.storeEffect(1, 0);
+        }
+
+        cell.advanceClock(expectedDelayMs - 100);
+        assertThat(gate.state).isEqualTo("held");
+        cell.advanceClock(100);
+        assertThat(gate.state).isEqualTo("failed");
+    }
+
+    @Test
+    void shouldNotTakeTheGateOfAnUntestedStepForTheNextOne() {
+        FakeCell cell = new FakeCell(
+                new WorkflowShape(2, false, 0, 0, 0),
+                Precondition.NONE,
+                new Injection(GATE, ActionKind.PAUSE_HOST, Release.NEXT_STEP_AT_GATE));
+        cell.enterGate(0, 0);
+        cell.advanceClock(2500);
+
+        assertThat(cell.enterGate(1, 1).state).isEqualTo("sent");
+    }
+
     @Test
     void shouldHoldAckUntilFaultIsConfirmed() {
         FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.CRASH_HOST, Release.AT_ONCE));

@@ -178,7 +178,17 @@ class ExperimentSchedulerTest {
         assertThat(run.isRequiredByExperiment)
                 .containsValues(true, false)
                 .allSatisfy((experiment, isRequired) -> assertThat(attemptCounts.get(experiment))
-                        .isEqualTo(isRequired ? requiredAttemptCount : optionalAttemptCount));
+                        .isEqualTo(
+                                isRequired || (status == Status.POINT_NOT_REACHED && isSingleMessageFault(experiment))
+                                        ? requiredAttemptCount
+                                        : optionalAttemptCount));
+        assertThat(run.isRequiredByExperiment.entrySet())
+                .anyMatch(entry -> !entry.getValue() && isSingleMessageFault(entry.getKey()));
+    }
+
+    private static boolean isSingleMessageFault(Experiment experiment) {
+        return experiment.injections().size() == 1
+                && experiment.injections().getFirst().point().kind().isMessage();
     }
 
     @ParameterizedTest
@@ -191,6 +201,8 @@ class ExperimentSchedulerTest {
 
         assertThat(attempts.stream()
                         .filter(experiment -> !run.isRequiredByExperiment.getOrDefault(experiment, true))
+                        .filter(experiment ->
+                                laterStatus != Status.POINT_NOT_REACHED || !isSingleMessageFault(experiment))
                         .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
                         .values())
                 .containsOnly(3L);
@@ -219,7 +231,7 @@ class ExperimentSchedulerTest {
 
     @Test
     void shouldGiveOptionalExperimentTwoAttemptsOnTheRemainingAgents() {
-        run.status = Status.POINT_NOT_REACHED;
+        run.status = Status.ACTION_NOT_APPLIED;
         var _ = run.finishRun(0, 1);
 
         run.scheduler.dropAgent(1);
@@ -311,7 +323,7 @@ class ExperimentSchedulerTest {
                 .findFirst()
                 .orElseThrow();
         ScriptedRun late = new ScriptedRun(THOROUGH, null, List.of(new Scenario("optional", experiment, false)));
-        late.status = Status.POINT_NOT_REACHED;
+        late.status = Status.ACTION_NOT_APPLIED;
         // Agent 1 takes the traces, and reports them only after agent 0 has run everything else.
         int traceCount = Enumerator.listBases(MANIFEST, 1).size();
         late.runningJobsByAgent.put(

@@ -17,6 +17,9 @@ final class CapabilityEnumerator {
             Precondition.NONE,
             List.of(new Injection(SECOND_GATE, ActionKind.FAIL_BODY, Release.AT_ONCE)));
 
+    /** At -09:30, a local time that is taken for UTC lies in the past. In the default zone it lies in the future. */
+    private static final WorkflowShape WESTERN_SCHEDULE = WorkflowShape.createSchedule(2, "Pacific/Marquesas");
+
     private CapabilityEnumerator() {}
 
     static List<Experiment> listBases(Manifest manifest) {
@@ -31,12 +34,27 @@ final class CapabilityEnumerator {
 
     /** Lists the required or the optional experiments from the trace of one of {@link #listBases}. */
     static List<Experiment> listExperiments(Manifest manifest, Trace trace, boolean isRequired) {
-        return Stream.concat(streamSequences(new ActionCatalog(manifest), trace), streamLateRetries(trace))
+        Stream<Experiment> experiments = Stream.concat(
+                        streamSequences(new ActionCatalog(manifest), trace), streamLateRetries(trace))
                 .filter(faults ->
                         isRequired == trace.isDeterministic(faults.getLast().point()))
                 .map(trace.base()::withInjections)
-                .distinct()
+                .distinct();
+        boolean needsWesternSchedule = isRequired && trace.base().workflow().waitKind() == WaitKind.TICK;
+        return Stream.concat(experiments, needsWesternSchedule ? streamWesternOutages() : Stream.empty())
                 .toList();
+    }
+
+    /** After an outage, the hosts compute the next tick from what they have stored. */
+    private static Stream<Experiment> streamWesternOutages() {
+        return streamOutages(Point.WAIT, FIRST_GATE, FIRST_EFFECT)
+                .map(outage -> Enumerator.createExperiment(WESTERN_SCHEDULE, outage));
+    }
+
+    private static Stream<Injection> streamOutages(Point... points) {
+        return Stream.of(points)
+                .flatMap(point -> Stream.of(Release.AT_ONCE, Release.PAST_TIMEOUTS)
+                        .map(release -> new Injection(point, ActionKind.CRASH_ALL_HOSTS, release)));
     }
 
     private static Stream<List<Injection>> streamSequences(ActionCatalog catalog, Trace trace) {
@@ -72,12 +90,10 @@ final class CapabilityEnumerator {
     private static Stream<Injection> streamWaitFaults(ActionCatalog catalog, Trace trace, Point... stepPoints) {
         Point[] points =
                 Stream.concat(Stream.of(Point.WAIT), Stream.of(stepPoints)).toArray(Point[]::new);
-        Stream<Injection> outages = Stream.of(points)
-                .flatMap(point -> Stream.of(Release.AT_ONCE, Release.PAST_TIMEOUTS)
-                        .map(release -> new Injection(point, ActionKind.CRASH_ALL_HOSTS, release)));
         Stream<Injection> races = Stream.of(ActionKind.RACE_POLLS, ActionKind.STAGGER_POLLS)
                 .map(action -> new Injection(Point.WAIT, action, Release.PAST_TIMEOUTS));
-        return Stream.of(streamFaults(catalog, trace, points), outages, races).flatMap(faults -> faults);
+        return Stream.of(streamFaults(catalog, trace, points), streamOutages(points), races)
+                .flatMap(faults -> faults);
     }
 
     /** Each host gets the signal, so it also arrives twice. An early one must survive the hosts. */

@@ -15,7 +15,7 @@ public final class Enumerator {
     private static final WorkflowShape THREE_STEPS = new WorkflowShape(3, false, 1, 2, 64);
     static final WorkflowShape BRANCHES = new WorkflowShape(4, true, 1, 3, 0);
     private static final WorkflowShape LARGE_PAYLOADS =
-            new WorkflowShape(2, false, 0, 1, 0, null, Limits.MAX_PAYLOAD_BYTES);
+            new WorkflowShape(2, false, 0, 1, 0, null, Limits.MAX_PAYLOAD_BYTES, null);
     /** Just past the usual sizes of a page or a batch, a step index's next digit or byte, and near the contract's limit. */
     private static final List<Integer> LATE_STEPS = List.of(13, 67, 103, 259, 997);
 

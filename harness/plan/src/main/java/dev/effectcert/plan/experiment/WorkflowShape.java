@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param minIdLength the id is padded to this length
  * @param waitKind what step 1 waits for, if anything
  * @param payloadBytes the size to which each payload is padded, if any
+ * @param timeZone that of a schedule, if it is not the default
  */
 public record WorkflowShape(
         int stepCount,
@@ -20,16 +21,21 @@ public record WorkflowShape(
         int lastTestedStep,
         int minIdLength,
         @Nullable WaitKind waitKind,
-        @Nullable Integer payloadBytes) {
+        @Nullable Integer payloadBytes,
+        @Nullable String timeZone) {
     public static final WorkflowShape TWO_STEPS = new WorkflowShape(2, false, 0, 1, 0);
 
     /** Creates a shape in which no step waits. */
     public WorkflowShape(int stepCount, boolean branched, int firstTestedStep, int lastTestedStep, int minIdLength) {
-        this(stepCount, branched, firstTestedStep, lastTestedStep, minIdLength, null, null);
+        this(stepCount, branched, firstTestedStep, lastTestedStep, minIdLength, null, null, null);
     }
 
     public static WorkflowShape createWithWait(WaitKind waitKind) {
-        return new WorkflowShape(2, false, 0, 1, 0, waitKind, null);
+        return new WorkflowShape(2, false, 0, 1, 0, waitKind, null, null);
+    }
+
+    public static WorkflowShape createSchedule(int tickCount, @Nullable String timeZone) {
+        return new WorkflowShape(tickCount, false, 0, tickCount - 1, 0, WaitKind.TICK, null, timeZone);
     }
 
     public List<Integer> listTestedSteps() {
@@ -39,7 +45,7 @@ public record WorkflowShape(
     /** Returns a noun phrase, such as "a 2-step workflow". */
     public String describeShape() {
         if (waitKind != null) {
-            return waitKind.describeWorkflow();
+            return waitKind.describeWorkflow() + (timeZone == null ? "" : " in the time zone " + timeZone);
         }
         return (branched ? "a workflow with two parallel branches" : "a " + stepCount + "-step workflow")
                 + (minIdLength > 0 ? " whose id has " + minIdLength + " characters" : "")

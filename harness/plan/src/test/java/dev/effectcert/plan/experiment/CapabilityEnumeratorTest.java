@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +69,21 @@ class CapabilityEnumeratorTest {
                 .flatMap(Experiment::injections)
                 .contains(new Injection(Point.WAIT, ActionKind.CRASH_ALL_HOSTS, Release.PAST_TIMEOUTS))
                 .noneMatch(fault -> fault.release().awaitsEvent());
+    }
+
+    @Test
+    void shouldRequireOutagesOfAScheduleWestOfUtc() {
+        Experiment schedule = new Experiment(WorkflowShape.createWithWait(WaitKind.TICK), Precondition.NONE, List.of());
+
+        assertThat(Enumerator.listRequired(MANIFEST, createTrace(schedule, true)))
+                .filteredOn(experiment -> experiment.describeExperiment().contains("in the time zone"))
+                .hasSize(6)
+                .allSatisfy(
+                        experiment -> assertThat(ZoneId.of(experiment.workflow().timeZone())
+                                        .getRules()
+                                        .getOffset(Instant.EPOCH)
+                                        .getTotalSeconds())
+                                .isNegative());
     }
 
     private static Trace createTrace(Experiment base, boolean isVisible) {

@@ -37,16 +37,16 @@ public final class TestedSchedule extends TestedWorkflow {
     private boolean hasRetriedTick;
     private @Nullable Submission deletion;
 
-    TestedSchedule(Cell cell, HoldTimes times) {
-        super(cell, times, createShape(TickSchedules.chooseTickCount(times.getTimings())), /* awaitsDispatch= */ false);
+    TestedSchedule(Cell cell, HoldTimes times, @Nullable String timeZone) {
+        super(
+                cell,
+                times,
+                WorkflowShape.createSchedule(TickSchedules.chooseTickCount(times.getTimings()), timeZone),
+                /* awaitsDispatch= */ false);
         this.cell = cell;
         period = times.getWaitTime(WaitKind.TICK);
         sinceHealing = new Stopwatch(cell.getRecorder());
         finalTickAge = new Stopwatch(cell.getRecorder());
-    }
-
-    private static WorkflowShape createShape(int tickCount) {
-        return new WorkflowShape(tickCount, false, 0, tickCount - 1, 0, WaitKind.TICK, null);
     }
 
     /** Disregards the ticks so far for {@link #advanceDeletion}. */

@@ -51,13 +51,14 @@ public sealed class TestedWorkflow permits TestedSchedule {
                 shape.minIdLength(),
                 shape.waitKind(),
                 times.getWaitTime(shape.waitKind()),
-                shape.payloadBytes()));
+                shape.payloadBytes(),
+                shape.timeZone()));
         statusAge = new Stopwatch(cell.getRecorder());
     }
 
     public static TestedWorkflow create(Cell cell, HoldTimes times, WorkflowShape shape, boolean awaitsDispatch) {
         return shape.waitKind() == WaitKind.TICK
-                ? new TestedSchedule(cell, times)
+                ? new TestedSchedule(cell, times, shape.timeZone())
                 : new TestedWorkflow(cell, times, shape, awaitsDispatch);
     }
 
@@ -71,12 +72,18 @@ public sealed class TestedWorkflow permits TestedSchedule {
         return declaration.firstStep() + stepIndex;
     }
 
+    /** Returns whether the gate of the cell-wide {@code step} is a point. Any other gate only records its entries. */
+    public boolean hasGatePoint(int step) {
+        int stepIndex = step - declaration.firstStep();
+        return shape.firstTestedStep() <= stepIndex && stepIndex <= shape.lastTestedStep();
+    }
+
     public CellWorkflow getDeclaration() {
         return declaration;
     }
 
     /** Sends the start request, or repeats one that failed. Step 0 may need a dispatch to recover, so those go on until step 1 runs. */
-    public void advanceSubmission(Duration dispatchInterval) {
+    public void advanceSubmission(int firstDispatchHost, Duration dispatchInterval) {
         if (submission == null) {
             submission = new Submission(cell, FIRST_HOST, host -> cell.submitWorkflow(declaration, host));
         }
@@ -84,7 +91,7 @@ public sealed class TestedWorkflow permits TestedSchedule {
         if (dispatch != null && enteredSteps.length() <= 1 && stepsWithEffect.length() <= 1 && !isCompleted()) {
             dispatch.repeatAfter(dispatchInterval);
         } else if (dispatch == null && awaitsDispatch && isAccepted()) {
-            dispatch = new Submission(cell, FIRST_HOST, host -> cell.dispatchWorkflow(declaration, host));
+            dispatch = new Submission(cell, firstDispatchHost, host -> cell.dispatchWorkflow(declaration, host));
         }
     }
 
