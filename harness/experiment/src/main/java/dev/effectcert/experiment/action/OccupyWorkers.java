@@ -9,13 +9,24 @@ final class OccupyWorkers implements Action {
     private static final int BATCH_SIZE_PER_HOST = 4;
 
     private final ActionContext context;
+    private final boolean freesRivals;
 
-    OccupyWorkers(ActionContext context) {
+    /** With {@code freesRivals} only one host then stays occupied, so that the others can claim a lease that it lets expire. */
+    OccupyWorkers(ActionContext context, boolean freesRivals) {
+        this.freesRivals = freesRivals;
         this.context = context;
     }
 
     @Override
     public Status confirmAction() {
+        Status status = addWorkflows();
+        if (status == Status.APPLIED && freesRivals) {
+            context.background().freeAllButBusiestHost();
+        }
+        return status;
+    }
+
+    private Status addWorkflows() {
         BackgroundWorkflows background = context.background();
         int hostCount = context.cell().getHostCount();
         if (background.hasQueuedSteps()) {

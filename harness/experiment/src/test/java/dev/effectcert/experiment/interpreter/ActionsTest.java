@@ -23,6 +23,8 @@ import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -372,6 +374,22 @@ class ActionsTest {
         cell.advanceClock(10);
         assertThat(cell.calls).contains("heal pause 1");
         return cell;
+    }
+
+    @Test
+    void shouldKeepOnlyTheBusiestHostSaturated() {
+        FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.SATURATE_HOST, Release.PAST_TIMEOUTS));
+        List<Response> gates = new ArrayList<>();
+        IntConsumer gateEntry = host -> gates.add(
+                cell.enterGate(host, cell.workflows.get(gates.size() + 1).firstStep()));
+        IntStream.of(0, 1, 1, 2).forEach(gateEntry);
+        cell.advanceClock(3600);
+        IntStream.of(0, 1).forEach(gateEntry);
+
+        cell.advanceClock(9800);
+        assertThat(gates).map(gate -> gate.state).containsExactly("sent", "held", "held", "sent", "sent", "held");
+        cell.advanceClock(200);
+        assertThat(gates).allMatch(gate -> gate.state.equals("sent"));
     }
 
     @Test

@@ -54,7 +54,7 @@ final class ActionCatalog {
         boolean isInFlight = kind.isMessage() || kind == Kind.GATE || kind == Kind.EFFECT || kind == Kind.WAIT;
         return switch (action) {
             case DELAY_MESSAGE, DROP_MESSAGE -> kind.isMessage();
-            case RACE_POLLS, STAGGER_POLLS, OCCUPY_WORKERS -> kind == Kind.SUBMISSION;
+            case RACE_POLLS, STAGGER_POLLS, OCCUPY_WORKERS, SATURATE_HOST -> kind == Kind.SUBMISSION;
             case STOP_HOST, PAUSE_HOST, PARTITION_HOST, RESET_CONNECTIONS -> isInFlight;
             case CRASH_HOST -> isInFlight || kind == Kind.COMPLETION;
             case CRASH_SERVICES -> hasServices && (isInFlight || kind == Kind.COMPLETION);
@@ -91,7 +91,7 @@ final class ActionCatalog {
             case STOP_HOST -> List.of(SUCCESSOR_AT_GATE);
             case HOLD_STEP -> List.of(COMPLETION);
             case RACE_POLLS, STAGGER_POLLS, CRASH_SERVICES -> List.of(AT_ONCE, PAST_TIMEOUTS);
-            case WITHHOLD_ACK, OCCUPY_WORKERS -> List.of(PAST_TIMEOUTS);
+            case WITHHOLD_ACK, OCCUPY_WORKERS, SATURATE_HOST -> List.of(PAST_TIMEOUTS);
             default -> List.of(AT_ONCE);
         };
     }

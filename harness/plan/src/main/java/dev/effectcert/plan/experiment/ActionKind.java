@@ -39,7 +39,8 @@ public enum ActionKind {
     SEND_SIGNAL("send the signal to every host"),
     FAIL_BODY("make the step's body fail"),
     HOLD_STEP("keep the step's body running"),
-    OCCUPY_WORKERS("occupy every worker");
+    OCCUPY_WORKERS("occupy every worker"),
+    SATURATE_HOST("occupy every worker of one host, beside idle rivals");
 
     private final String description;
 

@@ -38,7 +38,9 @@ record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
         }
         return injections.stream()
                 // A fault on hundreds of occupied workers starts a burst of recoveries, which is noise.
-                .filter(first -> !first.point().equals(Point.COMPLETION) && first.action() != ActionKind.OCCUPY_WORKERS)
+                .filter(first -> !first.point().equals(Point.COMPLETION)
+                        && first.action() != ActionKind.OCCUPY_WORKERS
+                        && first.action() != ActionKind.SATURATE_HOST)
                 .flatMap(first -> sampleLaterFaults(base.withInjections(List.of(first)), injections))
                 .toList();
     }

@@ -6,9 +6,12 @@ import dev.effectcert.experiment.cell.WorkflowSpec;
 import dev.effectcert.gateway.PendingResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** One-step workflows whose first executions wait at their gates, and so occupy workers. Not thread-safe. */
 public final class BackgroundWorkflows {
@@ -18,7 +21,8 @@ public final class BackgroundWorkflows {
     private final List<Submission> submissions = new ArrayList<>();
     private final Set<Integer> queuedSteps = new HashSet<>();
     private final Set<Integer> occupiedHosts = new HashSet<>();
-    private final List<PendingResponse> heldGates = new ArrayList<>();
+    private final Map<Integer, List<PendingResponse>> heldGatesByHost = new TreeMap<>();
+    private boolean areRivalsFree;
     private final Stopwatch sinceChange;
 
     public BackgroundWorkflows(Cell cell) {
@@ -39,8 +43,8 @@ public final class BackgroundWorkflows {
 
     /** Holds the first execution of one of these workflows, and answers any other entry. {@code step} is cell-wide. */
     public void enterGate(int host, int step, PendingResponse response) {
-        if (queuedSteps.remove(step)) {
-            heldGates.add(response);
+        if (queuedSteps.remove(step) && (!areRivalsFree || heldGatesByHost.containsKey(host))) {
+            heldGatesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(response);
             occupiedHosts.add(host);
             sinceChange.restart();
         } else {
@@ -57,7 +61,7 @@ public final class BackgroundWorkflows {
     }
 
     public boolean isHoldingGates() {
-        return !heldGates.isEmpty();
+        return !heldGatesByHost.isEmpty();
     }
 
     public boolean hasQueuedSteps() {
@@ -72,7 +76,23 @@ public final class BackgroundWorkflows {
     /** Opens the held gates, and holds none of those that are still queued. */
     public void openGates() {
         queuedSteps.clear();
-        heldGates.forEach(PendingResponse::sendResponse);
-        heldGates.clear();
+        openGatesExcept(Set.of());
+    }
+
+    /** Opens the gates of the other hosts, and holds no further one of theirs. */
+    public void freeAllButBusiestHost() {
+        areRivalsFree = true;
+        heldGatesByHost.entrySet().stream()
+                .max(Comparator.comparingInt(entry -> entry.getValue().size()))
+                .ifPresent(busiest -> openGatesExcept(Set.of(busiest.getKey())));
+    }
+
+    private void openGatesExcept(Set<Integer> hosts) {
+        heldGatesByHost.forEach((host, gates) -> {
+            if (!hosts.contains(host)) {
+                gates.forEach(PendingResponse::sendResponse);
+            }
+        });
+        heldGatesByHost.keySet().retainAll(hosts);
     }
 }
