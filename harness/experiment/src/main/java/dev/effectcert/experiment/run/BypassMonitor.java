@@ -32,6 +32,8 @@ public final class BypassMonitor {
     private final Set<Integer> directClientPorts = new HashSet<>();
     private final Set<String> unixSockets = new HashSet<>();
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
+    private final PeerPortFilter peerPorts = new PeerPortFilter();
+    private Set<Integer> serverPorts = Set.of();
     private List<Incarnation> readyServices = List.of();
     private UnixBypasses unixBypasses = new UnixBypasses(List.of());
     private boolean hasNewUnixSocket;
@@ -91,8 +93,7 @@ public final class BypassMonitor {
 
     /** A connection that ends with a reset is listed only while it is open. */
     private boolean pollDirectPorts(SocketTable sockets, List<Service> services) {
-        Set<Integer> serverPorts =
-                ProxyBypasses.mapPortsToServiceNames(sockets, services).keySet();
+        serverPorts = ProxyBypasses.mapPortsToServiceNames(sockets, services).keySet();
         Set<Integer> ports =
                 new HashSet<>(sockets.findOpenClientPorts(serverPorts, ProxyBypasses.listProcessDirectories(services)));
         if (!ports.stream().allMatch(proxy::hasUsedClientPort)) {
@@ -132,7 +133,11 @@ public final class BypassMonitor {
         try {
             readyServices.forEach(Incarnation::pauseProcess);
             Waits.sleepFor(PAUSE_DURATION);
-            return deployment.findProxyBypass();
+            // Reading the table of all sockets would prolong the pause, and so use up the few that the limit allows.
+            boolean mayBeConnected = deployment.getHosts().stream()
+                    .anyMatch(host ->
+                            peerPorts.mayBeConnected(host.getIncarnation().listProcessDirectories(), serverPorts));
+            return mayBeConnected ? deployment.findProxyBypass() : unixBypasses.findBypass(deployment.getHosts());
         } finally {
             readyServices.forEach(Incarnation::resumeProcess);
         }
