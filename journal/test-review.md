@@ -33,6 +33,18 @@ Another model, which had written none of them, read the changes that the first r
 | The same | No count pinned violations beside noise, and findings on skipped ticks were discarded | Both are checked |
 | `DbSchedulerAdapterTest`, default polling | **Weaker than needed.** A delayed status poll sends the same statement as a pick, so it could stand for a stale one | A sender of the step must have logged a stale pick, or sent within 1 s of a pick that outlasted its lease. Both branches hold on the evidence of the run that had failed. A host that is paused within its pick and then completes first would leave neither |
 
+## Changes from 83f07fce to 06cdf5fb
+
+A third model, which had written none of them, read these.
+
+| Test | Judgment |
+|---|---|
+| `ArchiveStoreTest`, `HeapLimitedEvidenceTest`, `DaemonLab`, `SocketTableTest` | No loss: new cases and parameters, a helper with the same JVM options, and a new name |
+| `DbSchedulerAdapterTest`, the audit's `find_final_confirmations`, `CellAgentFaultTest` | Stricter |
+| `ProxyBypassTest`, the correct engine | No loss. Its store still polls its TCP port at each turn, and a block for either kind of connection fails the test |
+| `ProxyBypassTest`, reset connections | Added and withdrawn within this range. The known issue that stood in for it checks only the kernel's table, so a fix in the monitor would not make it fail |
+| `LeaseSimulationTest`, with the twins | **Weaker in one respect.** "At most 4 do not pass" replaced "over 99% pass", but only 251 such histories were required. It now needs over 400. The guard is inert outside twins |
+
 ## Earlier changes
 
 | Row | State |

@@ -104,7 +104,9 @@ class LeaseSimulationTest {
     @DisabledIfSystemProperty(named = "simulation.count", matches = ".*")
     @DisabledIfSystemProperty(named = "simulation.firstSeed", matches = ".*")
     void shouldDoNoWorseOnTheDefaultSeeds() {
+        // Together, the two bounds require that more than 99% pass.
         assertThat(listOutcomesWithoutNoise())
+                .hasSizeGreaterThan(400)
                 .filteredOn(outcome -> outcome != Outcome.PASS)
                 .hasSizeLessThanOrEqualTo(4);
 
