@@ -98,7 +98,52 @@ The same tester found two. PostgreSQL's error before it ends a lock's session co
 And the keep-alive close of a held pooled connection still counted as a session's end; the record now says `mayBePooled`, and leaves doubt. Each has a case in the rule's test.
 
 **Cost.** A last tester showed a correct engine that this blocks: its session carries pings and claims, and times out silently behind a held reply, beside a poll connection. Exempting connections with periodic requests was rejected,
-since a pool carries polls too, and the wrong pass is worse. Test: `LinkMonitorTest.knownIssueSessionThatCarriesItsClaimsIsTakenForAPooledConnection`.
+since a pool carries polls too, and the wrong pass is worse.
 
-**Open: a 408 before the close.** An independent test gave a broken engine's store a 408 before its keep-alive close. That counts as an announced close, so the engine passed on two seeds
-with the claim's reply held. With the completion's reply held, its repeat was excused too, in one run. The excuse has PostgreSQL as its ground truth, but this broken twin is not caught.
+**A 408 before the close.** An independent test gave a broken engine's store a 408 before its keep-alive close. That counts as an announced close, so the engine passed on two seeds
+with the claim's reply held. With the completion's reply held, its repeat was excused too, in one run. The excuse has PostgreSQL as its ground truth, but this broken twin was not caught. The next section fixes both.
+
+## Evidence of the session
+
+The rule had flipped four times, because silence, an announcement and a request's period say nothing about what a connection holds. The proxy now reads three things that do.
+
+- A claim that travels on a pooled connection must tell the service its session. So an id that one handshake introduced, and that the claim repeats, ties the two together.
+- PostgreSQL and MySQL report an open transaction, and their session locks have known names.
+- A pooled connection can begin with any request, whereas a session begins with one that never recurs.
+
+Without any of them, the earlier rules apply. An unrequested HTTP response counts as silence.
+
+| Engine (model-labelled), with the scenarios and its find's experiments, seed 1 | Is | Before | After |
+|---|---|---|---|
+| A 408 ends the pooled connection of a held claim; the same with short ids | Broken | `pass`; not run | `blocked`; `blocked` |
+| A 408 ends that of a held completion | Broken | Excused | `blocked` |
+| A reused pool, silent closes and short ids | Broken | Not run | `blocked` |
+| A poll's timeout requeues running steps, on HTTP; on PostgreSQL | Broken | `blocked`; not run | `blocked`; `blocked` |
+| PostgreSQL ends the idle pool beside a host's advisory lock, and slow steps are released | Broken | `fail`, with 2 repeats reported | `blocked`, with 4 |
+| A paused host closes its lock and then its pool, and runs the step again | Broken | `blocked` | `blocked` |
+| One connection carries pings and claims; the same with short ids | Correct | `blocked`; not run | `pass`; `pass` |
+| A host's session times out beside a poll; beside a reused pool; on PostgreSQL | Correct | `blocked`; not run; `blocked` | `pass`; `pass`; `pass` |
+| A session for each workflow times out behind a held ping | Correct | `pass` | `pass` |
+| PostgreSQL ends a row lock's session beside `LISTEN`; an advisory lock's in a pause | Correct | `pass`; `pass` | `pass`; `pass` |
+| A driver's short timeout discards an advisory lock; a row lock | Correct | `pass`; `pass` | `pass`; `pass` |
+| The store ends a lock with `Connection: close`; with an error line | Correct | `pass`; `pass` | `pass`; `pass` |
+| The store frees a live lock; a lease is declared as a connection, beside streams | Broken | `blocked`; `blocked` | `blocked`; `blocked` |
+
+Most results in "Before" are those of the earlier sections.
+
+**Tests.** In `LinkMonitorTest`: `shouldTakeAnUnrequestedHttpResponseForAKeepAliveTimeout`, `shouldTellASessionThatCarriesItsClaimsFromAPooledConnection`, `shouldAttributeAWorkflowToTheSessionWhoseIdItsClaimCarried`
+and `shouldAttributeAnSqlClaimToTheConnectionThatHoldsALock`.
+
+**Cost.** Under connection ownership, the proxy scans the host's data for ids, and computes the shapes of each connection's first 65 requests.
+
+**Open.** A short or binary id, or a lock inside a function, shows nothing, so both `knownIssue` tests above remain. A worker's id that only a stream's first request introduces is taken for a session's, until that stream is reopened.
+If an error ends a connection behind a held reply, the host receives that error, and it counts as a reset whatever the connection held.
+
+## One hold as two losses, when the service closes
+
+**Found by** a second reader. Only a host's close was compared with earlier ones, so a service's close in the same partition was a second loss. So was the second record of one close behind a held reply.
+Each closure now cites its hold, and losses with a common record are one. Tests: `ExperimentLossesTest.shouldExplainOneRepeatByAllThatEitherSideClosesInOneHold` and `shouldExplainOneRepeatByTheTwoRecordsOfACloseBehindAHeldReply`.
+
+Only scripts show it. A real engine that runs its step again when its session times out still passes the partition scenarios, since the partition also costs that execution its ack or its completion write.
+
+**Not changed.** `claimWaitNs` does turn a failure into a block. A correct engine whose session times out on a slow claim link has the same record, and noise must not fail it.

@@ -41,3 +41,9 @@ An unjustified repeat was `runner_blocked` however long its agent had outlived i
 
 What remains has the same records for a correct and a broken engine. One host stalls and loses its lease, the other keeps it, and the agent dies before the stall ends.
 `DroppedAgentTest.knownIssueUnjustifiedRepeatJustBeforeTheLossOfItsAgentDoesNotFail` builds both histories, and asserts that their verdicts differ with the agent and that their records are equal without it.
+
+## A disk stall that had no record yet
+
+**Found by** a second reader. The disk's probe sleeps for half of the stall threshold and then waits for all of it, so a stall gets its first record up to 1.5 thresholds after it began. `RecordedExcuses` required only one,
+and so could fail a repeat that the stall would have left undetermined. The agent must now outlive the repeat by two thresholds.
+`DroppedAgentTest.shouldFailUnjustifiedRepeatOnlyOnceADiskStallWouldBeOnRecord` failed before. The gap was at most 0.5 s, and was not staged on real programs. **Cost:** a broken engine whose agent is lost in that time is rerun.

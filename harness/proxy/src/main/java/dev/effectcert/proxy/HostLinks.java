@@ -67,13 +67,13 @@ public final class HostLinks {
                 eventLoop.scheduleAtFixedRate(task, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS));
     }
 
-    /** Resets both ends of every connection, discards what they hold, and returns how many were open. */
+    /** Breaks every connection, discards what they hold, and returns how many were open. */
     public CompletableFuture<Integer> resetConnections() {
         return CompletableFuture.supplyAsync(
                 () -> {
                     int openCount = (int)
                             connections.stream().filter(Connection::isOpen).count();
-                    List.copyOf(connections).forEach(Connection::resetSockets);
+                    List.copyOf(connections).forEach(Connection::breakConnection);
                     return openCount;
                 },
                 eventLoop);

@@ -381,4 +381,19 @@ class DroppedAgentTest {
                         records.removeIf(record -> record.id().agent() == LOST_AGENT && record.timeNs() > lossNs));
         return evidence;
     }
+
+    /** The disk's probe sleeps for half of the stall threshold, and then waits for all of it. */
+    @ParameterizedTest
+    @CsvSource({"700, RUNNER_BLOCKED", "1100, FAIL"})
+    void shouldFailUnjustifiedRepeatOnlyOnceADiskStallWouldBeOnRecord(long survivalMs, Outcome expected) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell).sendEffect(B, "second").completeWorkflow().addEvents(new ExperimentEnded());
+        for (Sender sender : List.of(A, B)) {
+            lostCell.submitWorkflow().sendEffect(sender, "first").completeWorkflow();
+        }
+        lostCell.advanceTime(survivalMs).addAgentEvents(new LatencySample(0, 0, 0, 0));
+        repeatOnSurvivor();
+
+        assertThat(Judge.judgeEvidence(truncateEvidence()).outcome()).isEqualTo(expected);
+    }
 }

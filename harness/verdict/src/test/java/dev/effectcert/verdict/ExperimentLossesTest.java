@@ -429,7 +429,7 @@ class ExperimentLossesTest {
     @CsvSource({"false, EXPLAINED_REPEAT", "true, UNDETERMINED_REPEAT"})
     void shouldRecognizeTheHeldConnectionByTheShapeOfItsMessage(boolean mayBePooled, Reason expected) {
         var traffic = new ConnectionClosed.Traffic(
-                "ping", 0, 1_800_000_000L, false, List.of(), "ping keepalive", mayBePooled);
+                "ping", 0, 1_800_000_000L, false, List.of(), "ping keepalive", mayBePooled, null);
         scriptConnectionOwnership()
                 .addEvent(2105, new MessageHeld(A, "ping keepalive", false, false, 0, false, 1_805_000_000L))
                 .addEvent(1800, new ConnectionClosed(A, false, false, false, traffic))
@@ -557,5 +557,66 @@ class ExperimentLossesTest {
         scriptConnectionOwnership()
                 .addEvent(2000, new ConnectionClosedByHost(A, 9_000_000_000L, waitNs, List.of(), "commit", 1, waitNs))
                 .assertRepeat(expected);
+    }
+
+    /** A connection that was opened in the partition can have owned another execution. */
+    @ParameterizedTest
+    @CsvSource({"true, 0, UNDETERMINED_REPEAT", "false, 0, UNDETERMINED_REPEAT", "false, 450, EXPLAINED_REPEAT"})
+    void shouldExplainOneRepeatByAllThatEitherSideClosesInOneHold(
+            boolean isClosedByHost, long secondOpenedMs, Reason expected) {
+        StepScript script = scriptStepOfConnection();
+        List<Integer> workflows =
+                List.of(script.history.plan.getWorkflowOfStep(script.step).index());
+        if (isClosedByHost) {
+            script.addEvent(400, new ConnectionClosedByHost(A, 9_000_000_000L, 300_000_000L, workflows, "lock", 1));
+        } else {
+            script.closeSession(A, "lock", 0, 400, true);
+        }
+        script.holdAtGate(A, "first", 5, 3500)
+                .partitionHost(A, Partition.Target.SERVICES, 20, 3000)
+                .closeSession(A, "health", secondOpenedMs, 2000, false)
+                .sendEffect(A, "first", 3600)
+                .sendEffect(B, "second", 3200)
+                .assertRepeat(EXPLAINED_REPEAT);
+
+        script.holdAtGate(A, "third", 500, 3500).sendEffect(A, "third", 3610).assertRepeat(expected);
+    }
+
+    @Test
+    void shouldExplainOneRepeatByTheTwoRecordsOfACloseBehindAHeldReply() {
+        StepScript script = scriptConnectionOwnership()
+                .addEvent(2105, new MessageHeld(A, "ping", false, false, 0, true, 1_805_000_000L))
+                .closeSession(A, "ping", 0, 1800, true);
+        script.assertRepeat(EXPLAINED_REPEAT);
+
+        script.sendEffect(A, "third", 1900).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    /** The effect is sent at 10 ms, and the service crashed 5 s earlier. */
+    @ParameterizedTest
+    @CsvSource({
+        "20, -4990, AVOIDABLE_REPEAT",
+        "20, -3000, UNJUSTIFIED_REPEAT",
+        "1500, -4990, UNDETERMINED_REPEAT",
+        "5, -4990, UNJUSTIFIED_REPEAT"
+    })
+    void shouldExplainARepeatByACompletionWriteOnAClosedConnection(long writeMs, long closeMs, Reason expected) {
+        writeAfterClose(scriptRepeat(2100).crashServices(-5000, -4000), writeMs, closeMs)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldExplainOneRepeatByEachWriteOnAClosedConnection() {
+        StepScript script = scriptRepeat(2100)
+                .addEvent(-5000, new ConnectionsReset(A, 2, 0))
+                .sendEffect(A, "third", 25);
+        writeAfterClose(script, 20, -5000).assertRepeat(UNJUSTIFIED_REPEAT);
+        writeAfterClose(script, 30, -5000).assertRepeat(AVOIDABLE_REPEAT);
+    }
+
+    private static StepScript writeAfterClose(StepScript script, long writeMs, long closeMs) {
+        var traffic = new ConnectionClosed.Traffic(
+                "", 0, 9_000_000_000L, false, List.of(), null, false, (writeMs - closeMs) * 1_000_000);
+        return script.addEvent(writeMs, new ConnectionClosed(A, true, false, false, traffic));
     }
 }

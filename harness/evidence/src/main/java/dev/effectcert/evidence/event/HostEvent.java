@@ -98,9 +98,11 @@ public sealed interface HostEvent extends Event {
          * @param ageNs for how long the connection had been open
          * @param workflows at most 256, the most recently named. For a peer's connection with a request pending, those that
          *     the host had exchanged with that peer. Otherwise, under connection ownership, those that the connection
-         *     had named and that no other open connection of the host can own
+         *     had named or was the session of, and that no other open connection of the host can own
          * @param messageShape the {@link MessageHeld#shape} of {@code request}; null unless it was intercepted
-         * @param mayBePooled whether it had named a workflow and ended idle and silently, beside an open connection that never named one
+         * @param mayBePooled whether it had named a workflow and ended idle, beside an open connection that can be the session
+         * @param closedForNs null for the close itself. Otherwise the host has just written to a connection that had been
+         *     closed for that long
          */
         public record Traffic(
                 String request,
@@ -109,9 +111,10 @@ public sealed interface HostEvent extends Event {
                 boolean toPeer,
                 List<Integer> workflows,
                 @Nullable String messageShape,
-                @Nullable Boolean mayBePooled) {
+                @Nullable Boolean mayBePooled,
+                @Nullable Long closedForNs) {
             public Traffic(String request, long waitNs, long ageNs, boolean toPeer, List<Integer> workflows) {
-                this(request, waitNs, ageNs, toPeer, workflows, null, false);
+                this(request, waitNs, ageNs, toPeer, workflows, null, false, null);
             }
         }
     }
@@ -120,7 +123,7 @@ public sealed interface HostEvent extends Event {
      * The host itself closed a connection to a service or a peer that had been open for {@code ageNs}, and not briefly.
      *
      * @param requestAgeNs the time since the start of its latest request; null if it had none
-     * @param workflows those that it had named, and that no other open connection of the host can own
+     * @param workflows those that it had named or was the session of, and that no other open connection of the host can own
      * @param request the shape of its latest request; empty if it had none
      * @param otherConnectionCount under connection ownership, how many other open connections of the host can be a session
      * @param claimWaitNs on a claim link, whose waits have no other record, for how long its latest request had been unanswered

@@ -90,8 +90,13 @@ public final class DetectingFramer implements Framer {
     }
 
     @Override
+    public boolean isIdle() {
+        return pending.getOldest() == null;
+    }
+
+    @Override
     public boolean isCloseAnnounced() {
-        return pending.getOldest() == null && framer.isCloseAnnounced();
+        return isIdle() && framer.isCloseAnnounced();
     }
 
     @Override

@@ -152,6 +152,9 @@ final class MysqlFramer implements Framer {
 
     private void endCall(Call call, @Nullable Exchange exchange) {
         MysqlReply reply = call.reply();
+        if (reply.getStatementId() == 0 && reply.getOutcome() != Outcome.ERROR) {
+            call.request().setInTransaction(reply.isInTransaction());
+        }
         pending.endRequest(call.request());
         if (reply.getStatementId() != 0) {
             FramingException.require(statementsById.size() < MAX_PREPARED_STATEMENTS, "too many prepared statements");

@@ -262,6 +262,7 @@ final class PostgresFramer implements Framer {
             hasReadyForQuery = true;
             hasCommit |= hasExecuted && isIdle;
             hasExecuted = false;
+            batches.getFirst().request.setInTransaction(!isIdle);
             Exchange exchange = batches.getFirst().request.getExchange();
             if (transactions != null && exchange != null && batches.size() == 1) {
                 transactions.setOpen(exchange, !isIdle);

@@ -2,6 +2,7 @@ package dev.effectcert.proxy.framing;
 
 import java.nio.charset.StandardCharsets;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A request that a client has sent. Its shape is computed on demand, because few requests ever need one. */
@@ -11,6 +12,7 @@ public final class Request {
     private volatile byte[] text;
     private volatile ShapeRedactor redactor = ShapeRedactor.NONE;
     private @Nullable Exchange exchange;
+    private @Nullable Boolean isInTransaction;
 
     Request(UnaryOperator<String> shapeFunction, byte[] text) {
         this(shapeFunction, text, /* isFramed= */ true);
@@ -36,6 +38,20 @@ public final class Request {
     /** Returns whether the protocol requires a reply. Otherwise the client may not be waiting at all. */
     public boolean isFramed() {
         return isFramed;
+    }
+
+    /** Returns whether the reply of an SQL service reported an open transaction, or null without such a reply. */
+    public @Nullable Boolean isInTransaction() {
+        return isInTransaction;
+    }
+
+    void setInTransaction(boolean isInTransaction) {
+        this.isInTransaction = isInTransaction;
+    }
+
+    /** Searches the text from which the shape is computed, since the shape may be truncated. */
+    public boolean containsPattern(Pattern pattern) {
+        return pattern.matcher(new String(text, StandardCharsets.ISO_8859_1)).find();
     }
 
     /** Returns null unless the request was intercepted as a message. */

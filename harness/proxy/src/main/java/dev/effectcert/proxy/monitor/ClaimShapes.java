@@ -6,6 +6,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The shapes of the requests that named a workflow on a claim link, which carries only claims. Thread-safe. */
 public final class ClaimShapes {
+    /** A claim can refer to the handshake of its session. */
+    final Handshakes handshakes = new Handshakes();
+
     private final Set<String> shapes = ConcurrentHashMap.newKeySet();
 
     void addShape(String shape) {
@@ -16,5 +19,9 @@ public final class ClaimShapes {
 
     List<String> selectClaims(Set<String> candidates) {
         return candidates.stream().filter(shapes::contains).toList();
+    }
+
+    boolean isClaim(String shape) {
+        return shapes.contains(shape);
     }
 }

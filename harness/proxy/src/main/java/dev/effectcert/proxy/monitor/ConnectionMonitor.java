@@ -26,6 +26,9 @@ final class ConnectionMonitor implements ConnectionObserver {
     private final WorkflowIdScanner incomingScanner;
     private final SequencedMap<Request, Long> startTimesNs = new LinkedHashMap<>();
 
+    /** Null without connection ownership. */
+    private final @Nullable SessionState sessionState;
+
     private final long openedNs;
     private long lastOutgoingNs;
     private long lastIncomingNs;
@@ -54,12 +57,16 @@ final class ConnectionMonitor implements ConnectionObserver {
 
     private boolean isClosed;
 
+    /** When the connection ended, for as long as the host may not know that. */
+    private @Nullable Long unnoticedCloseNs;
+
     ConnectionMonitor(LinkMonitor host, LinkKind kind, LinkTarget target) {
         this.host = host;
         this.kind = kind;
         this.target = target;
         outgoingScanner = new WorkflowIdScanner(workflow -> noteWorkflow(workflow, /* isOutgoing= */ true));
         incomingScanner = new WorkflowIdScanner(workflow -> noteWorkflow(workflow, /* isOutgoing= */ false));
+        sessionState = host.claimShapes == null ? null : new SessionState(host.claimShapes.handshakes);
         openedNs = host.getTimeNs();
         lastOutgoingNs = openedNs;
         lastIncomingNs = openedNs;
@@ -72,6 +79,12 @@ final class ConnectionMonitor implements ConnectionObserver {
             hasSingleRequest &= firstRequestNs == null || host.isRecent(firstRequestNs);
             host.noteTraffic();
             data.forEachByte(outgoingScanner);
+            if (unnoticedCloseNs != null) {
+                recordWriteAfterClose(unnoticedCloseNs);
+            }
+            if (sessionState != null) {
+                sessionState.readOutgoingData(data);
+            }
         } else {
             data.forEachByte(incomingScanner);
             // In an unframed protocol, one-way heartbeats look like a request that has waited for long.
@@ -86,11 +99,34 @@ final class ConnectionMonitor implements ConnectionObserver {
                     host.workflows.addConnection(this);
                 }
             }
-            assignShape();
+            if (sessionState != null) {
+                assignShape(sessionState.readIncomingData(data));
+            }
         }
     }
 
-    private void assignShape() {
+    /** A pool can hand out a closed connection at any later time. Prompt data may only be a driver's answer to the close. */
+    private void recordWriteAfterClose(long closeNs) {
+        if (host.isRecent(closeNs)) {
+            return;
+        }
+        unnoticedCloseNs = null;
+        host.recordClosure(
+                /* isRequestPending= */ true,
+                /* isDataUnanswered= */ false,
+                /* isAfterMessage= */ false,
+                new Traffic(
+                        "",
+                        0,
+                        lastOutgoingNs - openedNs,
+                        kind == LinkKind.OUTGOING_PEER,
+                        List.of(),
+                        null,
+                        false,
+                        lastOutgoingNs - closeNs));
+    }
+
+    private void assignShape(Set<Long> sentIds) {
         if (unansweredWorkflows.isEmpty()) {
             return;
         }
@@ -102,6 +138,7 @@ final class ConnectionMonitor implements ConnectionObserver {
             Set<String> shapes = shapesByWorkflow.computeIfAbsent(workflow, _ -> new HashSet<>());
             shapes.add(shape);
             shapesByWorkflow.putLast(workflow, shapes);
+            host.workflows.sessions.addExchange(workflow, target, shape, sentIds);
         }
         unansweredWorkflows.clear();
     }
@@ -119,8 +156,16 @@ final class ConnectionMonitor implements ConnectionObserver {
         }
     }
 
-    Map<Integer, Set<String>> getShapesByWorkflow() {
+    SequencedMap<Integer, Set<String>> getShapesByWorkflow() {
         return shapesByWorkflow;
+    }
+
+    LinkTarget getTarget() {
+        return target;
+    }
+
+    SessionState getSessionState() {
+        return Objects.requireNonNull(sessionState);
     }
 
     /** Returns whether the connection has stayed open after incoming data, and so can hold a grant. */
@@ -152,6 +197,9 @@ final class ConnectionMonitor implements ConnectionObserver {
     @Override
     public void onRequestEnded(Request request) {
         startTimesNs.remove(request);
+        if (sessionState != null) {
+            sessionState.endRequest(request, !shapesByWorkflow.isEmpty());
+        }
         if (kind != LinkKind.CLAIM) {
             host.delays.onRequestEnded(request);
         }
@@ -175,6 +223,9 @@ final class ConnectionMonitor implements ConnectionObserver {
         host.workflows.removeConnection(this);
         if (kind == LinkKind.INCOMING_PEER) {
             return;
+        }
+        if ((cause == CloseCause.SERVER || cause == CloseCause.FAULT) && startTimesNs.isEmpty()) {
+            unnoticedCloseNs = host.getTimeNs();
         }
         switch (cause) {
             case CLIENT -> {
@@ -217,13 +268,19 @@ final class ConnectionMonitor implements ConnectionObserver {
         return mayBePooled() ? List.of() : listOwnedWorkflows();
     }
 
-    /** A keep-alive timeout silently ends a pooled connection that named workflows on behalf of another, the session. */
+    /** A keep-alive timeout ends a pooled connection that named workflows on behalf of another, the session. */
     private boolean mayBePooled() {
-        return !shapesByWorkflow.isEmpty()
-                && startTimesNs.isEmpty()
-                && !host.isRecent(lastOutgoingNs)
-                && !host.isRecent(lastIncomingNs)
-                && host.workflows.hasPossibleHostSession();
+        if (host.claimShapes == null
+                || shapesByWorkflow.isEmpty()
+                || !startTimesNs.isEmpty()
+                || host.isRecent(lastOutgoingNs)) {
+            return false;
+        }
+        // An SQL service reports the end of a session, whose lock may be hidden in a function. An HTTP 408 ends any
+        // connection.
+        boolean isAnnounced = host.isRecent(lastIncomingNs)
+                && (!isPushing || getSessionState().isSql());
+        return host.workflows.mayBePooled(this, host.claimShapes, isAnnounced);
     }
 
     /** A lease outlives an orderly end, and a connection that ends with its only reply has held nothing. */
@@ -240,7 +297,7 @@ final class ConnectionMonitor implements ConnectionObserver {
     private List<Integer> listOwnedWorkflows() {
         return host.claimShapes == null
                 ? List.of()
-                : host.workflows.listOwnedWorkflows(shapesByWorkflow, host.claimShapes, host.isShortLived(openedNs));
+                : host.workflows.listOwnedWorkflows(this, host.claimShapes, host.isShortLived(openedNs));
     }
 
     private Traffic describeTraffic(List<Integer> workflows) {
@@ -254,6 +311,7 @@ final class ConnectionMonitor implements ConnectionObserver {
                 kind == LinkKind.OUTGOING_PEER,
                 workflows,
                 request == null ? null : request.getMessageShape(),
-                mayBePooled());
+                mayBePooled(),
+                null);
     }
 }

@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 /** Tells which workflows of one incarnation a closed connection concerns. Confined to its event loop. */
 final class LinkWorkflows {
     /** Bounds the size of a record. The close leaves only doubt for a workflow that is omitted. */
-    private static final int MAX_LISTED_WORKFLOWS = 256;
+    static final int MAX_LISTED_WORKFLOWS = 256;
+
+    final HostSessions sessions = new HostSessions();
 
     private final Set<ConnectionMonitor> answeredConnections = new HashSet<>();
     private final Map<LinkTarget, SequencedSet<Integer>> workflowsByPeer = new HashMap<>();
@@ -41,10 +43,32 @@ final class LinkWorkflows {
         return (int) streamPossibleSessions().count();
     }
 
-    /** Returns whether one of those has named no workflow, as a session for the whole host need not. */
-    boolean hasPossibleHostSession() {
-        return streamPossibleSessions()
-                .anyMatch(connection -> connection.getShapesByWorkflow().isEmpty());
+    /** Returns whether an open connection can be the session of the workflows that {@code closed} named. */
+    boolean mayBePooled(ConnectionMonitor closed, ClaimShapes claimShapes, boolean isAnnounced) {
+        SessionState state = closed.getSessionState();
+        List<Integer> workflows = sessions.listWorkflows().stream()
+                .filter(closed.getShapesByWorkflow()::containsKey)
+                .toList();
+        if (state.mayHoldSqlLock()
+                || workflows.stream().anyMatch(workflow -> isOnlySession(closed, workflow, claimShapes))) {
+            return false;
+        }
+        if (workflows.stream().anyMatch(workflow -> hasOtherSession(closed, workflow, claimShapes))) {
+            return true;
+        }
+        // A session for the whole host need not name a workflow. It has a handshake if a connection of its pool has
+        // one.
+        String handshake = state.findHandshake();
+        Set<String> namingShapes = new HashSet<>();
+        closed.getShapesByWorkflow().values().forEach(namingShapes::addAll);
+        boolean claimedAfterHandshake = handshake != null
+                && !namingShapes.contains(handshake)
+                && namingShapes.stream().anyMatch(claimShapes::isClaim);
+        return !isAnnounced
+                && streamPossibleSessions()
+                        .filter(other -> other.getShapesByWorkflow().isEmpty())
+                        .anyMatch(other -> !claimedAfterHandshake
+                                || other.getSessionState().mayHoldState());
     }
 
     private Stream<ConnectionMonitor> streamPossibleSessions() {
@@ -56,20 +80,45 @@ final class LinkWorkflows {
      *
      * @param isShortLived whether the closed connection was so, in which case one that has only just been answered counts too
      */
-    List<Integer> listOwnedWorkflows(
-            SequencedMap<Integer, Set<String>> shapesByWorkflow, ClaimShapes claimShapes, boolean isShortLived) {
-        List<Map<Integer, Set<String>>> others = answeredConnections.stream()
+    List<Integer> listOwnedWorkflows(ConnectionMonitor closed, ClaimShapes claimShapes, boolean isShortLived) {
+        List<SequencedMap<Integer, Set<String>>> others = answeredConnections.stream()
                 .filter(connection -> isShortLived || connection.hasOutlivedReply())
                 .map(ConnectionMonitor::getShapesByWorkflow)
                 .toList();
-        return shapesByWorkflow.reversed().entrySet().stream()
+        Stream<Integer> named = closed.getShapesByWorkflow().reversed().entrySet().stream()
                 .limit(MAX_LISTED_WORKFLOWS)
                 .filter(entry -> {
                     List<String> claims = claimShapes.selectClaims(entry.getValue());
                     return others.stream().noneMatch(other -> canOwn(other, entry.getKey(), claims));
                 })
                 .map(Map.Entry::getKey)
+                .filter(workflow -> !hasOtherSession(closed, workflow, claimShapes));
+        Stream<Integer> claimed =
+                sessions.listWorkflows().stream().filter(workflow -> isOnlySession(closed, workflow, claimShapes));
+        return Stream.concat(claimed, named)
+                .distinct()
+                .limit(MAX_LISTED_WORKFLOWS)
                 .toList();
+    }
+
+    private boolean isOnlySession(ConnectionMonitor closed, int workflow, ClaimShapes claimShapes) {
+        return sessions.isSession(closed, workflow, claimShapes)
+                && answeredConnections.stream().noneMatch(other -> mayHoldClaim(other, workflow, claimShapes));
+    }
+
+    /** An SQL lock need not name its workflow. */
+    private boolean mayHoldClaim(ConnectionMonitor connection, int workflow, ClaimShapes claimShapes) {
+        SessionState state = connection.getSessionState();
+        Set<String> shapes = connection.getShapesByWorkflow().getOrDefault(workflow, Set.of());
+        return state.mayHoldSqlLock()
+                || sessions.isSession(connection, workflow, claimShapes)
+                || (state.mayHoldState() && shapes.stream().anyMatch(claimShapes::isClaim));
+    }
+
+    private boolean hasOtherSession(ConnectionMonitor closed, int workflow, ClaimShapes claimShapes) {
+        return !closed.getSessionState().mayHoldSqlLock()
+                && !sessions.isSession(closed, workflow, claimShapes)
+                && answeredConnections.stream().anyMatch(other -> sessions.isSession(other, workflow, claimShapes));
     }
 
     /**

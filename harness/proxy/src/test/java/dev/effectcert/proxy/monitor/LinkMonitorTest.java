@@ -22,9 +22,14 @@ import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LinkMonitorTest {
+    private static final String SESSION_ID = "3f2b8c1e-9d47-4a60-b5e3-7c01d9a2f684";
     private static final Sender HOST = new Sender(2, 1);
 
     private final FakeRecorder recorder = new FakeRecorder();
@@ -248,7 +253,7 @@ class LinkMonitorTest {
                 .containsExactly(true, false);
     }
 
-    /** The announced end of a lock's session, beside a health check, has the same traffic. */
+    /** No id ties the claim to the session. The announced end of a lock's session, beside a health check, has the same traffic. */
     @Test
     void knownIssueAnnouncedCloseOfAPooledConnectionListsItsClaims() {
         new Link(LinkKind.SERVICE).sendRequest(0, "/session").sendReply(1, "");
@@ -286,21 +291,129 @@ class LinkMonitorTest {
                         HOST, 400_000_000, 300_000_000L, List.of(), "GET /commit", 0, 300_000_000L));
     }
 
-    /** A pooled connection that carries polls and claims, beside the real session, has the same traffic. */
-    @Test
-    void knownIssueSessionThatCarriesItsClaimsIsTakenForAPooledConnection() {
-        new Link(LinkKind.SERVICE).sendRequest(0, "/poll").sendReply(1, "");
-        new Link(LinkKind.CLAIM)
-                .sendRequest(5, "/ping")
-                .sendReply(6, "")
-                .sendRequest(10, "/claim/" + WorkflowIds.formatId(1))
-                .sendReply(11, "")
+    /** The session's first request is a handshake, whereas a pooled connection repeats its own. */
+    @ParameterizedTest
+    @CsvSource({"/open, /poll, true", "/ping, /poll, false", "/open, /login, false"})
+    void shouldTellASessionThatCarriesItsClaimsFromAPooledConnection(
+            String firstPath, String otherFirstPath, boolean isOwner) {
+        sendClaim(new Link(LinkKind.CLAIM), 9, "");
+        new Link(LinkKind.SERVICE).sendRequests(otherFirstPath, "/poll");
+        sendClaim(new Link(LinkKind.SERVICE).sendRequests(firstPath, "/ping"), 1, "")
                 .closeConnection(1500, CloseCause.SERVER);
+
+        assertThat(listClosedWorkflows()).containsExactly(isOwner ? List.of(1) : List.of());
+    }
+
+    @Test
+    void shouldTakeAnUnrequestedHttpResponseForAKeepAliveTimeout() {
+        new Link(LinkKind.SERVICE).sendRequests("/session");
+        sendClaim(new Link(LinkKind.CLAIM), 1, "")
+                .sendData(1499, false, "HTTP/1.1 408 Request Timeout\r\nConnection: close\r\n\r\n")
+                .closeConnection(1500, CloseCause.SERVER);
+
+        assertThat(listClosedWorkflows()).containsExactly(List.of());
+        assertThat(listClosures().getFirst().traffic().mayBePooled()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLIENT", "SERVER", "REQUESTED_BY_SERVER"})
+    void shouldAttributeAWorkflowToTheSessionWhoseIdItsClaimCarried(CloseCause cause) {
+        sendClaim(new Link(LinkKind.CLAIM), 9, "");
+        Link session = new Link(LinkKind.SERVICE).sendRequests("/open/" + SESSION_ID, "/ping");
+        Link poll = new Link(LinkKind.SERVICE).sendRequests("/poll/" + SESSION_ID, "/poll/" + SESSION_ID);
+        new Link(LinkKind.SERVICE).sendRequests("/health");
+
+        sendClaim(new Link(LinkKind.SERVICE), 1, SESSION_ID).closeConnection(1500, cause);
+        poll.closeConnection(1600, cause);
+        session.closeConnection(1700, cause);
+
+        assertThat(listEndedWorkflows()).containsExactly(List.of(), List.of(), List.of(1));
+    }
+
+    @Test
+    void shouldNotTakeAnIdThatRecursInHandshakesForThatOfASession() {
+        sendClaim(new Link(LinkKind.CLAIM), 9, "");
+        new Link(LinkKind.SERVICE).sendRequests("/watch/" + SESSION_ID).closeConnection(0, CloseCause.CLIENT);
+        Link watch = new Link(LinkKind.SERVICE).sendRequests("/watch/" + SESSION_ID);
+        sendClaim(new Link(LinkKind.SERVICE), 1, SESSION_ID).closeConnection(0, CloseCause.CLIENT);
+        watch.closeConnection(1500, CloseCause.SERVER);
+
+        assertThat(listEndedWorkflows()).containsExactly(List.of());
+    }
+
+    @Test
+    void shouldNotAttributeAWorkflowToAStreamWhileTheConnectionOfItsLockStaysOpen() {
+        Link watch = new Link(LinkKind.SERVICE).sendRequests("/watch/" + SESSION_ID);
+        sendClaim(new Link(LinkKind.CLAIM), 1, SESSION_ID).sendRequests("/ping");
+        watch.closeConnection(1500, CloseCause.SERVER);
+
+        assertThat(listEndedWorkflows()).containsExactly(List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UPDATE jobs, I, false", "UPDATE jobs, T, true", "SELECT pg_try_advisory_lock(id), I, true"})
+    void shouldAttributeAnSqlClaimToTheConnectionThatHoldsALock(String claim, char status, boolean holdsLock) {
+        Link session = openPostgres().sendQuery("SELECT pg_advisory_lock(7)", 'I');
+        openPostgres().sendQuery("SELECT pg_advisory_lock(8)", 'I').sendQuery("SELECT pg_advisory_unlock(8)", 'I');
+        openPostgres().sendQuery(claim + " '" + WorkflowIds.formatId(2) + "'", status);
+
+        openPostgres()
+                .sendQuery(claim + " '" + WorkflowIds.formatId(1) + "'", status)
+                .sendData(1499, false, "E\0\0\0\5\0")
+                .closeConnection(1500, CloseCause.SERVER);
+        session.closeConnection(1600, CloseCause.CLIENT);
+
+        assertThat(listEndedWorkflows())
+                .isEqualTo(holdsLock ? List.of(List.of(1), List.of()) : List.of(List.of(), List.of(1, 2)));
+    }
+
+    /** A peer that only forwarded the workflow, and holds nothing of it, leaves the same traffic. */
+    @Test
+    void knownIssueRefusalOfThePeerThatPushedAWorkflowDoesNotListIt() {
+        new Link(LinkKind.INCOMING_PEER).sendData(0, true, WorkflowIds.formatId(1));
+        new Link(LinkKind.OUTGOING_PEER, new LinkTarget.Host(1)).sendRequests("/heartbeat");
+        new Link(LinkKind.OUTGOING_PEER, new LinkTarget.Host(1)).closeConnection(10, CloseCause.REFUSED);
         List<Integer> workflows = listClosedWorkflows().getFirst();
 
         assertThatThrownBy(() -> assertThat(workflows).containsExactly(1))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("[]");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SERVER", "FAULT"})
+    void shouldRecordTheFirstLateWriteToAClosedConnection(CloseCause cause) {
+        monitor = createMonitor(/* hasConnectionOwnership= */ false);
+        Link link = new Link(LinkKind.SERVICE).sendRequests("/poll");
+        link.closeConnection(1000, cause);
+        link.sendRequest(1001, "/quit")
+                .sendRequest(9000, "/finish/" + WorkflowIds.formatId(1))
+                .sendRequest(9001, "/finish/" + WorkflowIds.formatId(2));
+
+        assertThat(listClosures())
+                .map(ConnectionClosed::traffic)
+                .filteredOn(traffic -> traffic.closedForNs() != null)
+                .containsExactly(new Traffic("", 0, 9_000_000_000L, false, List.of(), null, false, 8_000_000_000L));
+    }
+
+    /** Lists the workflows of each close, by either side. */
+    private List<List<Integer>> listEndedWorkflows() {
+        return recorder.events.stream()
+                .map(event -> switch (event) {
+                    case ConnectionClosed closed -> closed.traffic().workflows();
+                    case ConnectionClosedByHost closed -> closed.workflows();
+                    default -> null;
+                })
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static Link sendClaim(Link link, int workflow, String sessionId) {
+        return link.sendRequests("/claim/" + WorkflowIds.formatId(workflow) + "?session=" + sessionId);
+    }
+
+    private Link openPostgres() {
+        return new Link(LinkKind.CLAIM).sendData(0, true, "\0\0\0\11\0\3\0\0\0").sendData(0, false, "Z\0\0\0\5I");
     }
 
     private Link openSession(long timeMs, int workflow) {
@@ -394,6 +507,19 @@ class LinkMonitorTest {
 
         Link sendRequest(long timeMs, String path) {
             return sendData(timeMs, true, "GET " + path + " HTTP/1.1\r\n\r\n");
+        }
+
+        /** Each is answered at once, at time 0. */
+        Link sendRequests(String... paths) {
+            for (String path : paths) {
+                sendRequest(0, path).sendReply(0, "");
+            }
+            return this;
+        }
+
+        Link sendQuery(String statement, char transactionStatus) {
+            return sendData(0, true, "Q\0\0\0" + (char) (statement.length() + 5) + statement + "\0")
+                    .sendData(0, false, "Z\0\0\0\5" + transactionStatus);
         }
 
         Link sendReply(long timeMs, String body) {

@@ -26,6 +26,7 @@ import java.util.Set;
 final class RecordedExcuses {
     private final CellEvidence cell;
     private final Collection<ExperimentAttempt> attempts;
+    private final long endNs;
 
     /** Those that the agent outlived, without a gap, by the time that its probes take to record a stall that has ended. */
     private final List<EvidenceRecord> records;
@@ -35,7 +36,7 @@ final class RecordedExcuses {
         this.cell = cell;
         this.attempts = attempts;
         // A failure of the harness can be a fault without a record.
-        long endNs = cell.getRecords().stream()
+        endNs = cell.getRecords().stream()
                         .filter(record -> record.event() instanceof HarnessFailed)
                         .mapToLong(EvidenceRecord::timeNs)
                         .reduce(gaplessEndNs, Math::min)
@@ -49,8 +50,8 @@ final class RecordedExcuses {
     boolean areComplete(int step, long declarationNs, List<EvidenceRecord> effects) {
         long repeatNs = effects.getLast().timeNs();
         Set<Sender> executors = findPossibleExecutors(step, effects);
-        return !records.isEmpty()
-                && records.getLast().timeNs() >= repeatNs
+        // A disk stall gets its first record up to 1.5 stall thresholds after it began.
+        return repeatNs + cell.getPlan().getStallThreshold().toNanos() <= endNs
                 && attempts.stream()
                         .filter(attempt -> attempt.records().getFirst().timeNs() <= repeatNs)
                         .allMatch(this::hasEnded)

@@ -8,8 +8,10 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.history.Disturbance.Kind;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,8 +26,24 @@ final class ClosureClassifier {
      *
      * @param minStartNs it concerns no execution that began earlier
      * @param provesLoss tests the index of a workflow. For the other workflows the close leaves doubt
+     * @param hold the hold or the fault that the connection did not survive. All of its closures are one loss
      */
-    record Closure(Recorded<?> record, long minStartNs, IntPredicate provesLoss) {
+    record Closure(Recorded<?> record, long minStartNs, IntPredicate provesLoss, Optional<Disturbance> hold) {
+        Closure(Recorded<?> record, long minStartNs, IntPredicate provesLoss) {
+            this(record, minStartNs, provesLoss, Optional.empty());
+        }
+
+        boolean isWriteAfterClose() {
+            return record.event() instanceof ConnectionClosed closed
+                    && closed.traffic() != null
+                    && closed.traffic().closedForNs() != null;
+        }
+
+        List<RecordId> listRecords() {
+            return Stream.concat(Stream.of(record.id()), hold.stream().flatMap(cause -> cause.records().stream()))
+                    .toList();
+        }
+
         /** Returns the shape of the latest request, if the service ended an idle connection that seemed to own {@code workflow}. */
         Optional<String> findOwningShape(int workflow) {
             return record.event() instanceof ConnectionClosed closed && !closed.requestPending()
@@ -37,12 +55,18 @@ final class ClosureClassifier {
 
         /** A host's close of its last connection concerns every execution, and counts only through its hold. */
         Kind getFactKind() {
+            if (isWriteAfterClose()) {
+                return Kind.STALE_LINK;
+            }
             return record.event() instanceof ConnectionClosedByHost && minStartNs == -TimeRange.INFINITY_NS
                     ? Kind.CLOSED_HOLD
                     : Kind.CLOSED_LINK;
         }
 
         Kind getDoubtKind() {
+            if (isWriteAfterClose()) {
+                return Kind.UNATTRIBUTED_STALE_LINK;
+            }
             return record.event() instanceof ConnectionClosed closed && closed.dataUnanswered()
                     ? Kind.UNFRAMED_CLOSED_LINK
                     : Kind.UNATTRIBUTED_CLOSED_LINK;
@@ -69,7 +93,7 @@ final class ClosureClassifier {
                 .forEach(hold -> shapesByHold.put(hold.id(), hold.event().shape()));
         for (Recorded<ConnectionClosed> record : log.listEvents(ConnectionClosed.class)) {
             Traffic traffic = record.event().traffic();
-            if (traffic == null || !isUndisturbed(record)) {
+            if (traffic == null || traffic.closedForNs() != null || !isUndisturbed(record)) {
                 continue;
             }
             routineShapes.add(traffic.request());
@@ -101,10 +125,53 @@ final class ClosureClassifier {
             return Optional.of(
                     new Closure(record, -TimeRange.INFINITY_NS, _ -> event.requestPending() || hasConnectionOwnership));
         }
+        Long closedForNs = traffic.closedForNs();
+        if (closedForNs != null) {
+            return classifyWriteAfterClose(record, record.timeNs() - closedForNs);
+        }
         return Optional.of(new Closure(
                 record,
                 hasFailedRequest ? -TimeRange.INFINITY_NS : record.timeNs() - traffic.ageNs(),
-                selectLostWorkflows(record, traffic)));
+                selectLostWorkflows(record, traffic),
+                findHold(record, traffic)));
+    }
+
+    /** A host must expect the routine closes of its service, so only a connection that a fault closed counts. */
+    private Optional<Closure> classifyWriteAfterClose(Recorded<ConnectionClosed> record, long closeNs) {
+        TimeRange close =
+                new TimeRange(closeNs - plan.getStallThreshold().toNanos() / Disturbance.RECORD_DELAY_DIVISOR, closeNs);
+        Optional<Disturbance> fault = disturbances
+                .streamForHost(record.event().sender().host(), record.getAgent())
+                .filter(cause -> cause.kind() == Kind.SERVICE_OUTAGE || cause.kind() == Kind.BROKEN_LINK)
+                .filter(cause ->
+                        cause.period().overlapsRange(clocks.convertRange(close, record.getAgent(), cause.agent())))
+                .findFirst();
+        // Under connection ownership the close itself can be the loss, which the write must not count again.
+        Optional<Disturbance> sharedCause = fault.filter(_ -> plan.getManifest().hasConnectionOwnership());
+        return fault.map(_ -> new Closure(record, -TimeRange.INFINITY_NS, _ -> true, sharedCause));
+    }
+
+    /** A connection that was opened in a hold can have owned a new execution. */
+    private Optional<Disturbance> findHold(Recorded<ConnectionClosed> record, Traffic traffic) {
+        Sender sender = record.event().sender();
+        boolean hasConnectionOwnership = plan.getManifest().hasConnectionOwnership();
+        long stallNs = plan.getStallThreshold().toNanos();
+        return disturbances
+                .streamForHost(sender.host(), record.getAgent())
+                .filter(hold -> sender.equals(hold.sender())
+                        && record.timeNs() - traffic.ageNs() <= hold.getStartNs()
+                        && hold.getStartNs() <= record.timeNs())
+                .filter(hold -> cutsOffHost(hold)
+                        ? hasConnectionOwnership && record.timeNs() <= hold.getEndNs() + stallNs
+                        : hold.kind() == Kind.CLOSED_HOLD
+                                && record.timeNs() <= hold.getEndNs()
+                                && isHeld(traffic, hold))
+                .max(Comparator.comparingLong(Disturbance::getStartNs));
+    }
+
+    private boolean isHeld(Traffic traffic, Disturbance hold) {
+        return Objects.requireNonNullElse(traffic.messageShape(), traffic.request())
+                .equals(shapesByHold.get(hold.records().getFirst()));
     }
 
     private IntPredicate selectLostWorkflows(Recorded<ConnectionClosed> record, Traffic traffic) {
@@ -130,8 +197,7 @@ final class ClosureClassifier {
     private boolean canEndSession(Disturbance hold, Traffic traffic, long closeNs) {
         return hold.kind().isHeldMessage()
                 ? !Boolean.TRUE.equals(traffic.mayBePooled())
-                        && Objects.requireNonNullElse(traffic.messageShape(), traffic.request())
-                                .equals(shapesByHold.get(hold.records().getFirst()))
+                        && isHeld(traffic, hold)
                         && closeNs - hold.getStartNs()
                                 >= plan.getStallThreshold().toNanos()
                 : cutsOffHost(hold) && hold.period().getLengthNs() >= getLongHoldNs(plan);

@@ -13,6 +13,7 @@ import dev.effectcert.verdict.history.ClosureClassifier.Closure;
 import dev.effectcert.verdict.history.Disturbance.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -110,16 +110,30 @@ public final class LinkDisturbances {
                 .forEach(closures::addAll);
         NavigableMap<Long, Disturbance> facts = new TreeMap<>();
         NavigableMap<Long, Disturbance> doubts = new TreeMap<>();
+        // Each failed write can end another execution, however soon it follows.
+        List<Disturbance> writes = new ArrayList<>();
         for (Closure closure : closures) {
-            if (closure.minStartNs() <= startNs) {
-                boolean isFact = closure.provesLoss().test(workflow)
-                        && countReopenings(closure, sender, workflow, window.maxNs()) < executionCount;
-                Kind kind = isFact ? closure.getFactKind() : closure.getDoubtKind();
-                mergeDisturbance(
-                        isFact ? facts : doubts, Disturbance.createMeasured(kind, sender, closure.record(), delayNs));
+            if (closure.minStartNs() > startNs) {
+                continue;
+            }
+            Consumer<Disturbance> collector = closure.isWriteAfterClose()
+                    ? writes::add
+                    : cause -> mergeDisturbance(cause.kind().isNoise() ? doubts : facts, cause);
+            boolean isFact = closure.provesLoss().test(workflow)
+                    && countReopenings(closure, sender, workflow, window.maxNs()) < executionCount;
+            Disturbance doubt = Disturbance.createMeasured(closure.getDoubtKind(), sender, closure.record(), delayNs);
+            if (isFact) {
+                collector.accept(new Disturbance(
+                        closure.getFactKind(), sender, doubt.agent(), doubt.period(), closure.listRecords()));
+            }
+            // A hold proves one loss, but each of its connections can have owned an execution.
+            if (!isFact || closure.hold().isPresent()) {
+                collector.accept(doubt);
             }
         }
-        return Stream.concat(facts.values().stream(), doubts.values().stream()).toList();
+        return Stream.of(facts.values(), doubts.values(), writes)
+                .flatMap(Collection::stream)
+                .toList();
     }
 
     /** A connection that was opened by {@code endNs} counts whenever it ended, and whichever side ended it. */
@@ -250,37 +264,15 @@ public final class LinkDisturbances {
             Optional<Disturbance> cause = longHold.or(() ->
                     holds.stream().filter(hold -> hasHeldRequest(hold, closure)).findFirst());
             if (longHold.isPresent() && isLastConnection) {
-                addClosureInHold(longHold.get(), closure, -TimeRange.INFINITY_NS, _ -> true);
+                addClosure(sender, new Closure(closure, -TimeRange.INFINITY_NS, _ -> true, longHold));
             } else if (workflows != null && cause.isPresent()) {
-                addClosureInHold(cause.get(), closure, openedNs, workflows::contains);
+                addClosure(sender, new Closure(closure, openedNs, workflows::contains, cause));
             } else if (Objects.requireNonNullElse(closure.event().claimWaitNs(), 0L)
                             >= plan.getServiceDelayThreshold().toNanos()
                     || followsNoise(closure, clocks, disturbances)) {
                 addClosure(sender, new Closure(closure, openedNs, _ -> false));
             }
         }
-    }
-
-    /** Leaves only doubt for a workflow that an earlier close in {@code hold} has already ended. */
-    private void addClosureInHold(
-            Disturbance hold, Recorded<ConnectionClosedByHost> record, long minStartNs, IntPredicate isOwned) {
-        Sender sender = record.event().sender();
-        List<Closure> earlier = closuresBySender
-                .getOrDefault(sender, Collections.emptyNavigableMap())
-                .subMap(hold.getStartNs(), true, record.timeNs(), true)
-                .values()
-                .stream()
-                .flatMap(List::stream)
-                .toList();
-        addClosure(
-                sender,
-                new Closure(
-                        record,
-                        minStartNs,
-                        workflow -> isOwned.test(workflow)
-                                && earlier.stream()
-                                        .noneMatch(
-                                                closure -> closure.provesLoss().test(workflow))));
     }
 
     /** Noise of any length can have exceeded the timeout of the store's driver. */

@@ -202,7 +202,8 @@ final class DisturbanceSelector {
                 .convertRange(
                         exit.period(), exit.agent(), history.incarnations().getAgent(executor));
         return listClosures(executor, downtime, TimeRange.INFINITY_NS).stream()
-                .anyMatch(closure -> closure.kind() != Kind.UNATTRIBUTED_CLOSED_LINK);
+                .anyMatch(closure -> closure.kind() != Kind.UNATTRIBUTED_CLOSED_LINK
+                        && closure.kind() != Kind.UNATTRIBUTED_STALE_LINK);
     }
 
     private List<Disturbance> listClosures(Sender executor, TimeRange window, long startNs) {

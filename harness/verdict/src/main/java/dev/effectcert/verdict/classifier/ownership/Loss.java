@@ -3,6 +3,7 @@ package dev.effectcert.verdict.classifier.ownership;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.history.Disturbance;
 import dev.effectcert.verdict.text.Messages;
+import java.util.Collections;
 
 /**
  * An event that could have ended an execution's ownership, or destroyed its completion record. Times are on the clock
@@ -48,9 +49,10 @@ public record Loss(Type type, Sender executor, long timeNs, long nextClaimNs, Di
         return executor.equals(earlier.executor) && cause.period().overlapsRange(earlier.cause.period());
     }
 
+    /** Causes with a common record are one event, as are the connections that one hold ended. */
     boolean isUsedUpBy(Loss earlier) {
         return type.isSingleUse()
                 && type.equals(earlier.type)
-                && cause.records().equals(earlier.cause.records());
+                && !Collections.disjoint(cause.records(), earlier.cause.records());
     }
 }
