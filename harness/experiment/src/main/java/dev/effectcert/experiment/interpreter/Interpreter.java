@@ -138,6 +138,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             passPoint(Point.COMPLETION, new Trigger(cell.getSender(lastExecutor)));
         }
         advanceClient();
+        setup.finishBurst();
         waits.advanceClient();
         workflow.openGates(gate -> !holdsGate(gate));
         endIfDone(isCompleted);

@@ -18,6 +18,8 @@ final class Setup {
     /** An engine may give every workflow to one host. */
     private static final int MAX_WORKFLOWS_PER_HOST = 4;
 
+    private static final int BURST_SIZE = 12;
+
     private final Experiment experiment;
     private final HoldTimes times;
     private final BackgroundWorkflows background;
@@ -51,6 +53,7 @@ final class Setup {
 
     /** Starts the other workflows one by one, and returns whether the tested one may be submitted. */
     boolean advanceBackground() {
+        extendBurst(BURST_SIZE / 2);
         if (experiment.precondition() != Precondition.SECOND_WORKFLOW) {
             return true;
         }
@@ -65,6 +68,17 @@ final class Setup {
         }
         background.submitWorkflow(freeHosts[0]);
         return false;
+    }
+
+    /** Must follow the submission of the tested workflow, which is then in the middle of the burst. */
+    void finishBurst() {
+        extendBurst(BURST_SIZE);
+    }
+
+    private void extendBurst(int workflowCount) {
+        while (experiment.precondition() == Precondition.BURST && background.getWorkflowCount() < workflowCount) {
+            background.submitUnheldWorkflow(background.getWorkflowCount() % hostCount);
+        }
     }
 
     void observeGate(Gate gate) {

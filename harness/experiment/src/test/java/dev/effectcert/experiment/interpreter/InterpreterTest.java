@@ -114,6 +114,19 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldSubmitInTheMiddleOfABurstWhoseOtherStepsRunAtOnce() {
+        FakeCell cell = new FakeCell(Precondition.BURST, new Injection(GATE, ActionKind.FAIL_BODY, Release.AT_ONCE));
+        assertThat(cell.calls).hasSize(13).element(6).isEqualTo("submit 0 to 0");
+
+        Response other = cell.enterGate(0, cell.workflows.getLast().firstStep());
+        Response tested = cell.enterGate(0, 0);
+        cell.advanceClock(10);
+
+        assertThat(List.of(other.state, tested.state)).containsExactly("sent", "failed");
+        assertThat(cell.workflows).hasSize(13);
+    }
+
+    @Test
     void shouldHoldAckUntilFaultIsConfirmed() {
         FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.CRASH_HOST, Release.AT_ONCE));
         cell.faultApplication = new CompletableFuture<>();

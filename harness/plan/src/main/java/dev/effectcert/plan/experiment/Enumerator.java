@@ -95,6 +95,7 @@ public final class Enumerator {
         return Stream.of(Precondition.values())
                 .flatMap(precondition -> injections.stream()
                         .filter(injection -> admitsPrecondition(workflow, injection.point(), precondition))
+                        .filter(injection -> precondition != Precondition.BURST || failsOneStep(injection))
                         .filter(injection -> (workflow.equals(TWO_STEPS) && precondition == Precondition.NONE)
                                 || !hasEquivalentAtReply(injection))
                         .map(injection -> new Experiment(workflow, precondition, List.of(injection))))
@@ -108,6 +109,14 @@ public final class Enumerator {
                 && injection.action() != ActionKind.DROP_MESSAGE;
     }
 
+    /** Such an error excuses no repeat of the other steps of a batch. */
+    private static boolean failsOneStep(Injection injection) {
+        return switch (injection.action()) {
+            case FAIL_BODY, DROP_ACK, WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> true;
+            default -> injection.point().kind() == Kind.ATTEMPT;
+        };
+    }
+
     private static boolean admitsPrecondition(WorkflowShape workflow, Point point, Precondition precondition) {
         if (workflow.equals(THREE_STEPS)) {
             // Only the middle step is new. Its points run with a settled step if they follow its gate.
@@ -118,6 +127,7 @@ public final class Enumerator {
         return switch (precondition) {
             case NONE -> true;
             case CONTENDED -> false;
+            case BURST -> workflow.equals(TWO_STEPS) && point.step() == 0;
             case SETTLED_STEP -> point.computeLatestGate() >= 1;
             case SECOND_WORKFLOW ->
                 workflow.equals(TWO_STEPS) && point.kind() != Kind.SUBMISSION && point.variant() == null;

@@ -8,7 +8,9 @@ public enum Precondition {
     /** The last gate before the point is held for longer than a lease, which settles the steps before it. */
     SETTLED_STEP(" with a settled step"),
     /** Other workflows wait at their gates throughout, one on each host that takes one. */
-    SECOND_WORKFLOW(" beside a second workflow that waits at its gate");
+    SECOND_WORKFLOW(" beside a second workflow that waits at its gate"),
+    /** Other workflows are submitted at the same moment and are not held, so that one poll can claim them with it. */
+    BURST(" that is submitted in a burst of others");
 
     private final String suffix;
 

@@ -34,6 +34,14 @@ public final class BackgroundWorkflows {
         CellWorkflow workflow = cell.declareWorkflow(SPEC);
         queuedSteps.add(workflow.firstStep());
         sinceChange.restart();
+        startSubmission(workflow, firstHost);
+    }
+
+    public void submitUnheldWorkflow(int firstHost) {
+        startSubmission(cell.declareWorkflow(SPEC), firstHost);
+    }
+
+    private void startSubmission(CellWorkflow workflow, int firstHost) {
         submissions.add(new Submission(cell, firstHost, host -> cell.submitWorkflow(workflow, host)));
     }
 
