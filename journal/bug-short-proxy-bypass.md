@@ -38,5 +38,13 @@ The same engine also passed with its commits on a Unix socket, or on connections
 An independent test then found a correct engine blocked, because a host and a service each bound the same relative name in their own directories. An address of the host's own is now ignored
 (`ContractCheckTest.shouldAcceptAHostWhoseOwnUnixSocketHasTheNameOfAServices`).
 
+## A service's own connections, and the kernel's counts
+
+A store that polled its own Unix socket used up the 10 s of pauses, and a bypass that began after 40 s passed. `PauseBudget` keeps that total, but makes the pauses rarer as it is spent, so the search lasts through the load.
+That engine is now blocked (`PauseBudgetTest`). One unknown connection also causes 20 pauses instead of one.
+
+No count of the kernel can replace the sampling. In a trial with 20 reset connections, the listener's `TCP_INFO` did not change, and the namespace's `PassiveOpens` rose by 639.
+In a sandbox that count still includes the cells and each process's connections to itself, so a difference from the proxy's count would block correct engines.
+
 **Open.** Connections that all end with a reset are found only by chance: in one of two runs, so their test case was withdrawn. Also a short connection that is too rare to fall into a pause. If it ends with a reset it leaves no trace at all (`SocketTableTest.knownIssueRareShortConnectionIsNotFound`).
 Where `pidfd_getfd` is denied, which also rules out the sandbox, Unix sockets are not seen.
