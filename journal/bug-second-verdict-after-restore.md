@@ -7,7 +7,7 @@
 
 **Cause.** One node's answer was enough, both to store a receipt and to conclude that none exists.
 
-**Fix.** `ReceiptQuorum`: each receipt must be on every coordinator, or on one and another node. If the registry can have been restored, every coordinator or all nodes but one must answer. A restore stops every member, so it is ruled out if one
+**Fix.** `ReceiptQuorum`: each receipt must be on every coordinator, or on one and another node. If the registry can have been restored, every coordinator must answer. A restore stops every member, so it is ruled out if one
 has been running since the run was queued. The same rule covers the marker of a run's start, so a restored run does not execute again while the nodes that know it are down.
 
 | Earlier rule | What failed |
@@ -21,8 +21,8 @@ The first two asked when the coordinator had started. It is the registry's start
 
 **Tests.** `LabRollbackTest.shouldSignNoSecondVerdictWhileEveryNodeWithTheReceiptIsDown` and `shouldSignNoVerdictWhoseReceiptOnlyOneOfTwoCoordinatorsWouldHold`, `ReceiptQuorumTest`.
 
-**Cost.** No single node's loss delays a run. Runs wait if one of several coordinators is the only holder that is up. After a restart of the whole first shard, the runs queued before also wait while a coordinator and another holder
-are down, even if those share a machine. The survivors cannot tell that from a restore after which the two hold the only receipts. The run's `problem` names the nodes.
+**Cost.** No single node's loss delays a run. Runs wait if one of several coordinators is the only holder that is up. After a restart of the whole first shard, the runs queued before also wait while a coordinator
+is down. The survivors cannot tell that from a restore after which it holds the only receipts. The run's `problem` names the nodes.
 
 That wait ends once every node has been up together after the restart. The coordinator then compares each unfinished run with all of them, and records that in the registry, where it stands for
 the submission. A later restore restarts every member, so it invalidates that record (`RollbackDetectorTest.shouldSurviveTheLossOfAMachineOnceEveryNodeWasHeardAfterTheRestart`). The two remaining waits are `ReceiptQuorumTest.knownIssue*`.
@@ -44,3 +44,13 @@ A submission costs one more registry write, and three calls of at most 500 ms.
 
 The same reading found that only receipts were copied again, so each replaced disk left one holder of a running run's `.started` fewer. The comparison of every 30 s now copies that mark too
 (`RollbackDetectorTest.shouldCopyAStartToANodeThatLacksIt`).
+
+## A signer that is only down
+
+**Found by** an independent test of the operator's tools. Every node but the signing coordinator was restored from one snapshot, or erased. Before the signer was started, the standby signed `runner_blocked` for a run that had a signed `fail`.
+
+"All nodes but one" assumed that those had kept their receipts. If the registry can have been restored, every coordinator must now respond (`ReceiptQuorumTest`).
+The cost is that one absent coordinator delays the earlier runs after a restart of the whole shard, until every node has been up together or it is removed from the config.
+A rolling restart delays none: a member that starts while a checked one runs is added to the check (`RollbackDetectorTest.shouldNeedNoOtherCoordinatorAfterARollingRestartOfTheMembers`).
+
+After `--accept-loss`, that `fail` was only a warning, so a pass could make the build `certified`. It now counts as a failure of the build (`TeamRunsTest.shouldNotCertifyBuildWhoseFailureARestoreHasReplaced`).

@@ -121,6 +121,11 @@ final class LabFixture implements AutoCloseable {
                         .formatted(ports.get(8).getPort()));
     }
 
+    void deleteCertificate(String name) throws IOException {
+        Files.delete(directory.resolve("credentials/nodes/" + name + ".crt"));
+        Files.delete(directory.resolve("credentials/nodes/" + name + ".key"));
+    }
+
     /** Replaces each match of {@code regex} in the config, and generates the missing credentials. */
     void editConfig(String regex, String replacement) throws Exception {
         Path config = directory.resolve("lab.yaml");

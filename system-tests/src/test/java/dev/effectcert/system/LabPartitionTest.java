@@ -73,8 +73,7 @@ class LabPartitionTest {
     private String startRunAndSplitAgents(LabFixture lab, int maxHosts) throws Exception {
         lab.addSecondAgent();
         for (String agent : AGENTS) {
-            Files.delete(directory.resolve("credentials/nodes/" + agent + ".crt"));
-            Files.delete(directory.resolve("credentials/nodes/" + agent + ".key"));
+            lab.deleteCertificate(agent);
         }
         lab.editConfig(
                 "(agent-.), address: \"127.0.0.1(.*)maxHosts: 8", "$1, address: \"$1.test$2maxHosts: " + maxHosts);

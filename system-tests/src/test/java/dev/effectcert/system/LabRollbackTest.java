@@ -11,6 +11,7 @@ import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,7 @@ class LabRollbackTest {
             lab.killNode(LabFixture.AGENT);
             lab.startNode(LabFixture.AGENT);
             lab.startNode("coordinator-0");
+            lab.startNode("coordinator-1");
 
             LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).state() == RunState.FINISHED);
             Completion completion = lab.client.getRun(runId).completion();
@@ -351,6 +353,30 @@ class LabRollbackTest {
                     () -> lab.requestInternal("coordinator-0", "/metrics")
                             .contains("effectcert_archives_under_replicated 1.0"));
             assertThatThrownBy(() -> lab.fetchVerifiedResults(runId)).hasMessageContaining("has only 1");
+        }
+    }
+
+    @Test
+    void shouldJudgeARunWhoseWitnessesHaveMovedAndLostItsSchedule() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            lab.startNodes();
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "races");
+            LabFixture.COORDINATORS.forEach(lab::killNode);
+            lab.killNode(LabFixture.AGENT);
+            for (String witness : LabFixture.WITNESSES) {
+                lab.killNode(witness);
+                ScratchDirectory.deleteIfExists(directory.resolve(witness, "archives"));
+                lab.deleteCertificate(witness);
+            }
+            lab.editConfig("(witness-., address: \"127.0.0).1", "$1.2");
+
+            lab.startNodes();
+
+            LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).completion() != null);
+            Verdict verdict = Verdict.decodeJson(
+                    Files.readAllBytes(lab.fetchVerifiedResults(runId).resolve("verdict.json")));
+            assertThat(verdict.counts().effects()).isPositive();
         }
     }
 

@@ -76,7 +76,9 @@ public final class RunExecution implements AutoCloseable {
         plan = files.getPlan(run);
         byte[] scheduleJson = plan.encodeSchedule();
 
-        Placement placement = Placement.decodeJson(registration.coordinatorData());
+        Placement registered = Placement.decodeJson(registration.coordinatorData());
+        Placement placement =
+                new Placement(registered.tokenKey(), files.resolveShards(registered.shards()), registered.agents());
         agentConnections = new JsonClient(context.vertx(), context.credentials());
         List<AgentHandle> handles = new ArrayList<>();
         for (Address address : placement.agents()) {

@@ -24,6 +24,11 @@ public interface RunFiles {
     /** Returns the build's directory on {@code agent}, or empty while it is being installed. Called concurrently. */
     Optional<String> installBuild(Address agent);
 
+    /** Returns today's addresses of the shards that the run was registered with. */
+    default List<List<Address>> resolveShards(List<List<Address>> registeredShards) {
+        return registeredShards;
+    }
+
     /** Called before the engine starts, once the registry knows that the run is assigned. */
     default void recordStart() throws IOException {}
 

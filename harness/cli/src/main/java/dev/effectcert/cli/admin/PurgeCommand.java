@@ -73,9 +73,9 @@ final class PurgeCommand extends ClientCommand {
 
     private static int purgeLostRun(LabClient client, String runId) throws IOException, InterruptedException {
         Completion completion = client.getRun(runId).completion();
-        if (completion == null || !client.listFiles(runId).isEmpty()) {
+        if (completion == null || !client.listFiles(runId).isEmpty() || !isEvidenceGone(client, runId)) {
             throw new InvalidInputException(
-                    "run " + runId + " has not lost its files; fetch it, and give that directory");
+                    "run " + runId + " has not lost all its files; fetch it, and give that directory");
         }
         client.purgeEvidence(runId, completion.evidenceDigest());
         System.out.println("Removed the remaining evidence of run " + runId + " from the lab.");

@@ -47,9 +47,9 @@ final class RecoverCommand extends ClientCommand {
             System.out.println("The lab continues. The status of each of these runs says what it has lost.");
             return ExitCodes.PASS;
         }
-        if (lostWrites.getFirst().kind() == LostWrite.Kind.EVIDENCE) {
+        if (client.getLab().problem() == null) {
             System.out.println("""
-                    A shard other than the first lacks evidence of these runs.
+                    A shard lacks evidence of these runs or, where the lost write is "finished", their reports.
                     If it was restored, put one of its newer disks back. If it was removed from the config, add it again.
                     Otherwise repeat this command with --accept-loss.""");
             return ExitCodes.FAIL;

@@ -36,6 +36,9 @@ public record Completion(
     private static final int MAX_WARNING_LENGTH = 512;
     private static final int MAX_WARNINGS = 32;
 
+    private static final String OTHER_VERDICT_WARNING =
+            "After a restore from older disks, this run has another verdict too: ";
+
     public Completion {
         summary = truncateText(summary, MAX_TEXT_LENGTH);
         abortCause = abortCause == null ? null : truncateText(abortCause, MAX_TEXT_LENGTH);
@@ -87,6 +90,17 @@ public record Completion(
                 rerunId,
                 Stream.concat(Stream.of(warning), warnings.stream()).toList(),
                 rulesVersion);
+    }
+
+    public Completion withOtherVerdict(Outcome otherOutcome, String receiptName) {
+        return withWarning(OTHER_VERDICT_WARNING + otherOutcome.getCode() + " (receipt " + receiptName + ").");
+    }
+
+    /** Returns whether this verdict is a failure, or one that a restore has lost was. */
+    public boolean includesFailure() {
+        return outcome == Outcome.FAIL
+                || warnings.stream()
+                        .anyMatch(warning -> warning.startsWith(OTHER_VERDICT_WARNING + Outcome.FAIL.getCode()));
     }
 
     public Completion withRerunId(@Nullable String newRerunId) {

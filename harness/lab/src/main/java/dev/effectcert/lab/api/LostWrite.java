@@ -18,7 +18,7 @@ public record LostWrite(
         PUBLISHED,
         FINISHED,
         PURGED,
-        /** The streams of a shard other than the first. They have no receipt, and their loss does not stop the lab. */
+        /** Streams, or the archive of the remaining evidence. They have no receipt, and their loss does not stop the lab. */
         EVIDENCE;
 
         public String getCode() {

@@ -1,7 +1,6 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.lab.queue.BuildStore;
-import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.store.ArchiveStore;
 import java.nio.file.Path;
@@ -18,7 +17,8 @@ record ArchiveMaintenance(
     /** Counts the archives of builds and results that have fewer than three reachable copies. */
     long countUnderReplicatedArchives() {
         return archives.countUnderReplicated(Stream.concat(
-                        builds.listStoredDigests().stream(), runs.listRuns().flatMap(RunRecord::listRequiredArchives))
+                        builds.listStoredDigests().stream(),
+                        runs.listRuns().flatMap(EvidenceMonitor::listExpectedArchives))
                 .collect(Collectors.toSet()));
     }
 

@@ -92,6 +92,14 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
+    public List<List<Address>> resolveShards(List<List<Address>> registeredShards) {
+        List<List<Address>> configured = lab.config().listShardAddresses();
+        return Stream.concat(configured.stream(), registeredShards.stream().skip(configured.size()))
+                .limit(registeredShards.size())
+                .toList();
+    }
+
+    @Override
     public void recordStart() throws IOException {
         lab.rollbacks().recordStart(spec.runId(), this::mayRespond, lab.createQuorum());
     }

@@ -3,6 +3,7 @@ package dev.effectcert.lab.control;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.queue.RegistrySession;
+import dev.effectcert.lab.queue.RunArchives;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StreamSizes;
@@ -12,23 +13,31 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the judged runs of which a shard other than the first has lost evidence, or is no longer in the config. Thread-safe. */
+/** Finds the judged runs of which a shard has lost evidence or reports, or is no longer in the config. Thread-safe. */
 final class EvidenceMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(EvidenceMonitor.class);
     private static final String WARNING =
             "The lab lost a part of this run's evidence with a witness shard. The verdict stands, and a copy that was fetched before is valid.";
+
+    private static final String REPORTS_WARNING =
+            "The lab lost this run's reports and logs with disks of its first shard. The verdict stands, and a copy that was fetched before is valid.";
 
     private final RegistrySession session;
     private final RegistryClient registry;
     private final RunStore store;
     private final BundleStore bundles;
     private final Set<String> incompleteRunIds = new ConcurrentSkipListSet<>();
+    private volatile Set<String> missingDigests = Set.of();
     private final Map<String, Map<StreamId, Long>> sizesByRunId = new ConcurrentHashMap<>();
 
     EvidenceMonitor(RegistrySession session, RegistryClient registry, RunStore store, BundleStore bundles) {
@@ -39,7 +48,22 @@ final class EvidenceMonitor {
     }
 
     static boolean isLossAccepted(RunRecord run) {
-        return run.completion() != null && run.completion().warnings().contains(WARNING);
+        return hasWarning(run, WARNING);
+    }
+
+    static boolean isReportLossAccepted(RunRecord run) {
+        return hasWarning(run, REPORTS_WARNING);
+    }
+
+    /** Leaves out those whose loss the operator has accepted. */
+    static Stream<String> listExpectedArchives(RunRecord run) {
+        List<String> acceptedDigests = Stream.of(
+                        isLossAccepted(run) ? run.archives().evidence() : null,
+                        isReportLossAccepted(run) ? run.archives().reports() : null)
+                .filter(Objects::nonNull)
+                .map(RunArchives.Archive::digest)
+                .toList();
+        return run.listRequiredArchives().filter(digest -> !acceptedDigests.contains(digest));
     }
 
     /**
@@ -49,9 +73,14 @@ final class EvidenceMonitor {
      */
     void checkRuns() throws IOException {
         sizesByRunId.keySet().removeIf(runId -> !needsEvidence(store.getRun(runId)));
+        missingDigests = bundles.archives()
+                .findMissingArchives(store.listRuns()
+                        .filter(run -> run.completion() != null)
+                        .flatMap(EvidenceMonitor::listExpectedArchives)
+                        .collect(Collectors.toSet()));
         for (RunRecord run :
                 store.listRuns().filter(EvidenceMonitor::needsEvidence).toList()) {
-            if (hasEvidence(run)) {
+            if (!isMissing(run.archives().evidence()) && hasEvidence(run)) {
                 incompleteRunIds.remove(run.getId());
             } else if (needsEvidence(store.getRun(run.getId())) && incompleteRunIds.add(run.getId())) {
                 LOG.error("A witness shard lacks evidence of run {}; run \"effectcert lab recover\"", run.getId());
@@ -84,18 +113,37 @@ final class EvidenceMonitor {
 
     /** Lists what the checks so far have found, and the operator has not accepted. */
     List<LostWrite> listLosses() {
-        return incompleteRunIds.stream()
+        Stream<LostWrite> reportLosses = store.listRuns()
+                .filter(run -> isMissing(run.archives().reports()) && !isReportLossAccepted(run))
+                .map(run -> describeLoss(run, LostWrite.Kind.FINISHED));
+        Stream<LostWrite> evidenceLosses = incompleteRunIds.stream()
                 .map(store::getRun)
                 .filter(EvidenceMonitor::needsEvidence)
-                .map(run -> new LostWrite(run.getId(), run.getTeam(), LostWrite.Kind.EVIDENCE, run.getOutcome()))
-                .toList();
+                .map(run -> describeLoss(run, LostWrite.Kind.EVIDENCE));
+        return Stream.concat(reportLosses, evidenceLosses).toList();
     }
 
     List<LostWrite> acceptLosses() {
         List<LostWrite> losses = listLosses();
-        losses.forEach(
-                loss -> store.updateRun(loss.runId(), run -> isLossAccepted(run) ? run : run.withLostFiles(WARNING)));
+        for (LostWrite loss : losses) {
+            store.updateRun(loss.runId(), run -> {
+                String warning = loss.kind() == LostWrite.Kind.EVIDENCE ? WARNING : REPORTS_WARNING;
+                return hasWarning(run, warning) ? run : run.withLostFiles(warning);
+            });
+        }
         return losses;
+    }
+
+    private boolean isMissing(RunArchives.@Nullable Archive archive) {
+        return archive != null && missingDigests.contains(archive.digest());
+    }
+
+    private static LostWrite describeLoss(RunRecord run, LostWrite.Kind kind) {
+        return new LostWrite(run.getId(), run.getTeam(), kind, run.getOutcome());
+    }
+
+    private static boolean hasWarning(RunRecord run, String warning) {
+        return run.completion() != null && run.completion().warnings().contains(warning);
     }
 
     private static boolean needsEvidence(RunRecord run) {

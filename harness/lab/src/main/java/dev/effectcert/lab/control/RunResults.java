@@ -10,12 +10,13 @@ import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.store.ArchiveCache;
 import dev.effectcert.lab.store.ArchiveKind;
-import dev.effectcert.lab.store.BundleStore;
+import dev.effectcert.lab.store.MissingDataException;
 import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -39,7 +40,15 @@ public final class RunResults {
     public Path loadReports(RunRecord run) throws IOException, InterruptedException {
         requireResults(run);
         String digest = run.archives().getReportArchiveDigest();
-        return cache.loadArchive(digest, (archive, _) -> lab.archives().fetchFile(digest, archive));
+        try {
+            return cache.loadArchive(digest, (archive, _) -> lab.archives().fetchFile(digest, archive));
+        } catch (MissingDataException e) {
+            if (EvidenceMonitor.isReportLossAccepted(run)) {
+                throw new HttpStatusException(
+                        410, "the reports and logs of run " + run.getId() + " were lost: " + e.getMessage());
+            }
+            throw e;
+        }
     }
 
     /** Returns a zip of {@code evidence/}. The caller opens it at once. */
@@ -55,7 +64,7 @@ public final class RunResults {
             } catch (IOException | HttpStatusException e) {
                 // It is tried first, because a newer disk may have turned up since.
                 if (EvidenceMonitor.isLossAccepted(run)
-                        && (e instanceof BundleStore.MissingStreamException || e instanceof HttpStatusException)) {
+                        && (e instanceof MissingDataException || e instanceof HttpStatusException)) {
                     throw new HttpStatusException(
                             410, "the evidence of run " + run.getId() + " was lost: " + e.getMessage());
                 }
@@ -66,7 +75,7 @@ public final class RunResults {
     }
 
     public List<ResultFile> listFiles(RunRecord run) throws IOException, InterruptedException {
-        if (run.hasLostResults()) {
+        if (hasLostReports(run)) {
             return List.of();
         }
         try (ZipFile zip = new ZipFile(loadReports(run).toFile())) {
@@ -118,9 +127,17 @@ public final class RunResults {
     private void deletePurgedFiles(RunRecord run) throws IOException, InterruptedException {
         lab.bundles().deleteStreams(run.getId());
         // Last, because it stores an archive, for which full disks have no space before.
-        if (!run.hasLostResults()) {
+        if (!hasLostReports(run)) {
             purgeLogs(run);
         }
+    }
+
+    private boolean hasLostReports(RunRecord run) throws IOException {
+        return run.hasLostResults()
+                || (EvidenceMonitor.isReportLossAccepted(run)
+                        && !lab.archives()
+                                .findMissingArchives(Set.of(run.archives().getReportArchiveDigest()))
+                                .isEmpty());
     }
 
     void evictArchives() throws IOException {

@@ -90,7 +90,7 @@ public final class TeamRuns {
         if (runs.isEmpty()) {
             throw new HttpStatusException(404, "no run has the buildDigest " + buildDigest);
         }
-        Stream<RunRecord> failedRuns = runs.stream().filter(run -> run.getOutcome() == Outcome.FAIL);
+        Stream<RunRecord> failedRuns = runs.stream().filter(TeamRuns::hasFailed);
         // Any number of later runs must not hide a failure.
         List<RunRecord> listedRuns = Stream.concat(
                         runs.stream().limit(RunQuery.DEFAULT_LIMIT), failedRuns.limit(RunQuery.DEFAULT_LIMIT))
@@ -131,7 +131,7 @@ public final class TeamRuns {
     /** {@code runs} are newest first. An upgrade has outdated a pass that has a rerun or older rules. */
     static BuildSummary summarizeBuild(List<RunRecord> runs) {
         Outcome outcome = runs.stream()
-                .map(RunRecord::getOutcome)
+                .map(run -> hasFailed(run) ? Outcome.FAIL : run.getOutcome())
                 .filter(Objects::nonNull)
                 .min(Comparator.comparingInt(OUTCOME_PRECEDENCE::indexOf))
                 .orElse(null);
@@ -149,6 +149,10 @@ public final class TeamRuns {
                 runs.size(),
                 outcome,
                 hasCertificate && outcome == Outcome.PASS);
+    }
+
+    private static boolean hasFailed(RunRecord run) {
+        return run.completion() != null && run.completion().includesFailure();
     }
 
     private boolean isVisible(RunRecord run) {

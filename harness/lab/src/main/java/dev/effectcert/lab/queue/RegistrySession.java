@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One epoch's access to the lab's documents. No other epoch can write, so what this one has read and written is exact. A
@@ -55,6 +56,11 @@ public final class RegistrySession {
     /** Reads what the registry holds now, which after a restore of its disks is less than this epoch has written. */
     <T extends Record> Optional<T> readValue(String key, DocumentFormat<T> format) {
         return registry.getDocument(key).map(document -> format.decodeValue(document.value()));
+    }
+
+    /** Like {@link #readValue}, for the documents under {@code keyPrefix}. */
+    <T extends Record> Stream<T> readValues(String keyPrefix, DocumentFormat<T> format) {
+        return registry.listDocuments(keyPrefix).map(document -> format.decodeValue(document.value()));
     }
 
     /** The caller serializes the writes of one {@code key}. */

@@ -7,12 +7,14 @@ import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.store.ArchiveStore;
+import dev.effectcert.lab.store.MissingDataException;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.legacy.Version1Migration;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +53,11 @@ public record RunPlans(RunStore store, ArchiveStore archives, ScratchDirectory s
         if (schedule == null) {
             return Version1Migration.rebuildPlan(run.seed(), run.profile(), run.manifest());
         }
-        archives.fetchFile(schedule.digest(), getArchivePath());
+        try {
+            archives.fetchFile(schedule.digest(), getArchivePath());
+        } catch (MissingDataException e) {
+            return rebuildPlan(run, schedule, e);
+        }
         ArchiveExtractor.extractArchive(getArchivePath(), getDirectory(), Long.MAX_VALUE);
         return Plan.decodeSchedule(Files.readAllBytes(getSchedulePath(run)), run.profile(), run.manifest());
     }
@@ -64,12 +70,32 @@ public record RunPlans(RunStore store, ArchiveStore archives, ScratchDirectory s
         } catch (InvalidInputException e) {
             throw new RejectedRunException(e);
         }
-        Files.createDirectory(getDirectory());
-        Files.write(getSchedulePath(run), plan.encodeSchedule());
-        ZipWriter.writeDirectory(getDirectory(), _ -> true, getArchivePath());
+        writeArchive(run, plan);
         Archive schedule = new Archive(archives.storeFile(getArchivePath()), Files.size(getArchivePath()));
         store.updateRun(run.runId(), record -> record.withSchedule(schedule));
         return plan;
+    }
+
+    /** The harness version that registered a run draws the same schedule again, which the digest proves. */
+    private Plan rebuildPlan(RunDescription run, Archive schedule, MissingDataException loss)
+            throws IOException, InterruptedException, RejectedRunException {
+        Plan plan = run.createPlan();
+        Files.deleteIfExists(getArchivePath());
+        writeArchive(run, plan);
+        if (Sha256.digestFile(getArchivePath()).equals(schedule.digest())) {
+            archives.storeFile(getArchivePath());
+            return plan;
+        }
+        if (store.getRun(run.runId()).cancelRequested()) {
+            throw new RejectedRunException("the lab lost the schedule of this run, so it cannot be judged");
+        }
+        throw loss;
+    }
+
+    private void writeArchive(RunDescription run, Plan plan) throws IOException {
+        Files.createDirectory(getDirectory());
+        Files.write(getSchedulePath(run), plan.encodeSchedule());
+        ZipWriter.writeDirectory(getDirectory(), _ -> true, getArchivePath());
     }
 
     private Path getArchivePath() {

@@ -6,6 +6,7 @@ import dev.effectcert.lab.api.RunState;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
+import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.verdict.Verdict;
 import java.time.Instant;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +108,19 @@ public final class RunStore {
         return session.readValue(RUN_PREFIX + runId, RunRecord.FORMAT).stream()
                 .flatMap(RunRecord::listPurgedArchives)
                 .anyMatch(archiveDigest::equals);
+    }
+
+    /** Ends the epoch and throws if the registry's records differ from the indexes. Another registry can have an equal lease. */
+    public synchronized void confirmRecords() {
+        Set<String> indexed = listRuns().map(RunRecord.FORMAT::encodeValue).collect(Collectors.toSet());
+        Set<String> stored = session.readValues(RUN_PREFIX, RunRecord.FORMAT)
+                .map(RunRecord.FORMAT::encodeValue)
+                .collect(Collectors.toSet());
+        if (!stored.equals(indexed)) {
+            session.closeSession();
+            throw new HttpStatusException(
+                    503, "the epoch has ended, because the registry holds other records of runs than this coordinator");
+        }
     }
 
     /** Queues a run unless its id exists. */

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The sizes of a run's complete streams outside the first shard. The registry keeps them, so a restore of their shard does not change them. */
+/** The sizes of a run's complete streams. The registry keeps them, so a restore of their shard does not change them. */
 public record StreamSizes(List<StreamSize> streams) {
     private static final String KEY_PREFIX = "lab-streams/";
     private static final DocumentFormat<StreamSizes> FORMAT = new DocumentFormat<>(StreamSizes.class, 1);
@@ -24,10 +24,9 @@ public record StreamSizes(List<StreamSize> streams) {
         for (StreamId stream : selectStreams(seals)) {
             streams.add(new StreamSize(stream, Files.size(evidence.getStreamPath(stream))));
         }
-        if (evidence.getRun().shardCount() > 1) {
-            // An earlier attempt to publish may have archived other streams.
-            session.replaceValue(KEY_PREFIX + evidence.getRun().runId(), FORMAT.encodeValue(new StreamSizes(streams)));
-        }
+
+        // An earlier attempt to publish may have archived other streams.
+        session.replaceValue(KEY_PREFIX + evidence.getRun().runId(), FORMAT.encodeValue(new StreamSizes(streams)));
     }
 
     /** Of a run from before version 0.4.0, it is known only that each closed stream has a first byte. */
@@ -43,7 +42,6 @@ public record StreamSizes(List<StreamSize> streams) {
         return seals.stream()
                 .filter(StreamSeal::closedByWriter)
                 .map(StreamSeal::stream)
-                .filter(stream -> stream.shard() > 0)
                 .toList();
     }
 }

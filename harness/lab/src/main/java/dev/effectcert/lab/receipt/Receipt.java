@@ -110,9 +110,7 @@ record Receipt(Kind kind, RunRecord run) {
             return published.withRerunId(rerunId).withWarning(LOST_RESULTS);
         }
         // Every node with the receipt was down while the lab ran the run again.
-        return Objects.requireNonNull(base.completion())
-                .withWarning("After a restore from older disks, this run has another verdict too: %s (receipt %s)."
-                        .formatted(published.outcome().getCode(), getName()));
+        return Objects.requireNonNull(base.completion()).withOtherVerdict(published.outcome(), getName());
     }
 
     private Completion getCompletion() {

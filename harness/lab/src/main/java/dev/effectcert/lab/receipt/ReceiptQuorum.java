@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * The sets of nodes whose receipts allow a run to start, or to get a verdict. Every coordinator together always suffices. Otherwise it takes a coordinator
- * and one more node or, if the registry can have been restored, all nodes but one. So a restore hides no receipt, whichever nodes were down.
+ * The sets of nodes whose receipts allow a run to start, or to get a verdict. Every coordinator together always suffices. A coordinator
+ * and one more node suffice only if the registry cannot have been restored: any other disk may have been restored with it, which leaves the signer as the only holder.
  *
  * @param holders every node outside the registry, the coordinators included
  * @param memberInstanceIds identifies the process of each registry member that responds
@@ -28,14 +28,14 @@ public record ReceiptQuorum(
                     "a run needs receipts on a coordinator and one more node, but these stored none: " + missing);
         }
         // A restore of the shard stops every member.
-        if (missing.size() > 1 && Collections.disjoint(memberInstanceIds.get(), checkedInstanceIds)) {
+        if (Collections.disjoint(memberInstanceIds.get(), checkedInstanceIds)) {
             throw new IOException(
-                    "a run that is older than the first shard's last restart needs receipts on every coordinator, or on all nodes but one; start these, or remove them from the config: "
-                            + missing);
+                    "a run that is older than the first shard's last restart needs receipts on every coordinator; start these, or remove them from the config: "
+                            + missing.stream().filter(coordinators::contains).toList());
         }
     }
 
-    /** Returns whether every set of nodes that suffices after a restore includes one of {@code nodes}. */
+    /** Returns whether a receipt on {@code nodes} is found after a restore, and survives the loss of one disk. */
     boolean isWriteQuorum(Set<Address> nodes) {
         return nodes.size() >= 2 && !Collections.disjoint(nodes, coordinators);
     }

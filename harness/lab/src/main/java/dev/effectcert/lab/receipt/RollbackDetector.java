@@ -14,6 +14,7 @@ import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.NoResponseException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class RollbackDetector implements AutoCloseable {
     private final Set<Address> comparedNodes = ConcurrentHashMap.newKeySet();
     private final Set<String> startedRunIds = ConcurrentHashMap.newKeySet();
     private final Set<String> confirmedFinishedNames = ConcurrentHashMap.newKeySet();
+    private final Set<String> confirmedInstanceIds = ConcurrentHashMap.newKeySet();
     private volatile Set<String> lastMemberInstanceIds = Set.of();
     private final long startNs = System.nanoTime();
 
@@ -114,7 +116,10 @@ public final class RollbackDetector implements AutoCloseable {
     public void checkNewRun(String runId, List<Address> members) {
         if (store.findRun(runId).isEmpty()) {
             Set<String> instanceIds = new HashSet<>(listInstanceIds(members, NEW_RUN_CALL_TIMEOUT));
-            // An earlier response is as valid, so a slow member is not awaited.
+            if (instanceIds.size() <= members.size() / 2) {
+                instanceIds.addAll(listInstanceIds(members));
+            }
+            // An earlier response is as valid, so one slow member is not awaited.
             instanceIds.addAll(lastMemberInstanceIds);
             checks.storeCheck(new ReceiptChecks.Check(runId, instanceIds, false));
         }
@@ -126,11 +131,17 @@ public final class RollbackDetector implements AutoCloseable {
      */
     public void checkEarlierRuns(Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
         Set<String> instanceIds = quorum.memberInstanceIds().get();
+        if (!confirmedInstanceIds.containsAll(instanceIds)) {
+            // A member that has restarted may have brought another registry.
+            store.confirmRecords();
+            confirmedInstanceIds.addAll(instanceIds);
+        }
         lastMemberInstanceIds = instanceIds;
         List<String> runIds = store.listUnfinishedRuns()
                 .filter(run -> run.completion() == null)
                 .map(RunRecord::getId)
                 .toList();
+        extendChecks(runIds, instanceIds, quorum);
         // After a restore, a write would keep a newer disk from replacing the older ones, so every node is heard first.
         if (runIds.isEmpty()
                 || !comparedNodes.containsAll(nodes)
@@ -143,6 +154,23 @@ public final class RollbackDetector implements AutoCloseable {
             if (!checks.getCheck(runId).memberInstanceIds().containsAll(instanceIds)) {
                 confirmQuorum(runId, nodeFilter, quorum);
                 checks.storeCheck(new ReceiptChecks.Check(runId, instanceIds, hasStarted(runId, nodeFilter, quorum)));
+            }
+        }
+    }
+
+    /** A member that started while a checked one was still running has seen no restore either, so a rolling restart delays no run. */
+    private void extendChecks(List<String> runIds, Set<String> instanceIds, ReceiptQuorum quorum) {
+        List<ReceiptChecks.Check> outdatedChecks = runIds.stream()
+                .map(checks::getCheck)
+                .filter(check -> !check.memberInstanceIds().containsAll(instanceIds))
+                .toList();
+        Set<String> survivingIds =
+                outdatedChecks.isEmpty() ? Set.of() : quorum.memberInstanceIds().get();
+        for (ReceiptChecks.Check check : outdatedChecks) {
+            if (!Collections.disjoint(survivingIds, check.memberInstanceIds())) {
+                Set<String> extendedIds = new HashSet<>(check.memberInstanceIds());
+                extendedIds.addAll(instanceIds);
+                checks.storeCheck(new ReceiptChecks.Check(check.runId(), extendedIds, check.hasStarted()));
             }
         }
     }
@@ -227,6 +255,7 @@ public final class RollbackDetector implements AutoCloseable {
     }
 
     public List<LostWrite> listLostWrites() {
+        store.confirmRecords();
         callNodes(nodes, node -> compareReceipts(node, "", CALL_TIMEOUT));
         List<String> unreadNames = lostNames.stream()
                 .filter(name -> !lostReceipts.containsKey(name))

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,8 +90,12 @@ public final class ArchiveStore implements AutoCloseable {
     public void fetchFile(String digest, Path file) throws IOException, InterruptedException {
         BlockingQueue<Response<Long>> responses = callReplicas(replica -> getSize(replica, digest));
         List<String> failures = new ArrayList<>();
+        int absentCount = 0;
         while (failures.size() < replicas.size()) {
             Response<Long> response = responses.take();
+            if (response.result().succeeded() && response.result().result() < 0) {
+                absentCount++;
+            }
             Optional<String> failure = response.result().succeeded()
                     ? downloadFile(response.replica(), digest, response.result().result(), file)
                     : Optional.of(String.valueOf(response.result().cause().getMessage()));
@@ -99,7 +104,8 @@ public final class ArchiveStore implements AutoCloseable {
             }
             failures.add(response.replica() + ": " + failure.get());
         }
-        throw new IOException("no witness node supplied archive " + digest + ": " + failures);
+        String message = "no witness node supplied archive " + digest + ": " + failures;
+        throw absentCount > replicas.size() / 2 ? new MissingDataException(message) : new IOException(message);
     }
 
     /** Copies each archive to the reachable replicas that lack it, or deletes it. {@code isPurged} is asked just before. */
@@ -134,6 +140,22 @@ public final class ArchiveStore implements AutoCloseable {
                 LOG.warn("Cannot repair the archives of {}: {}", replica, e.getMessage());
             }
         }
+    }
+
+    /**
+     * Returns those of {@code digests} that no replica holds.
+     *
+     * @throws IOException if that depends on a replica that does not respond
+     */
+    public Set<String> findMissingArchives(Set<String> digests) throws IOException {
+        Map<Address, Set<String>> listings = listReplicas(ArchiveReplica.LIST_DIGESTS);
+        Set<String> missingDigests = new HashSet<>(digests);
+        missingDigests.removeAll(mergeListings(listings));
+        if (!missingDigests.isEmpty() && listings.size() < replicas.size()) {
+            throw new IOException("cannot check " + missingDigests.size() + " archives, which the responding witnesses "
+                    + listings.keySet() + " lack");
+        }
+        return missingDigests;
     }
 
     /** Counts those of {@code digests} that some replica lacks now, or has not verified since it started. An unreachable replica lacks all. */

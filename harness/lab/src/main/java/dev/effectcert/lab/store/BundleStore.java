@@ -27,15 +27,6 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
     /** {@code witnessSeals} are those of the streams that the archive leaves to the witness nodes. */
     public record StoredBundle(String archiveDigest, List<StreamSeal> witnessSeals) {}
 
-    /** Distinguishes an incomplete stream from a failure of the archive or of the coordinator's disk. */
-    public static final class MissingStreamException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        MissingStreamException(String message) {
-            super(message);
-        }
-    }
-
     /** Stores {@code bundle}, the evidence in {@code outputDirectory}. */
     public StoredBundle storeBundle(Bundle bundle, Path outputDirectory) throws IOException, InterruptedException {
         List<String> alterations = bundle.findAlterations();
@@ -120,7 +111,7 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
         List<StreamSeal> exportedSeals = export.listCompleteSeals();
         for (StreamSeal seal : seals) {
             if (!exportedSeals.contains(seal)) {
-                throw new MissingStreamException("no witness node supplied all of stream " + seal.stream() + " of run "
+                throw new MissingDataException("no witness node supplied all of stream " + seal.stream() + " of run "
                         + bundle.getRun().runId());
             }
             Files.move(export.getStreamPath(seal.stream()), bundle.getStreamPath(seal.stream()));

@@ -3,10 +3,10 @@ package dev.effectcert.lab.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RegistryFixture;
@@ -15,6 +15,7 @@ import dev.effectcert.lab.queue.RunArchives;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StreamSizes;
 import dev.effectcert.lab.store.BundleStore;
+import dev.effectcert.protocol.Sha256;
 import dev.effectcert.transport.Address;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.witness.WitnessClient;
@@ -55,7 +56,7 @@ class EvidenceMonitorTest extends RegistryFixture {
 
         StreamSizes.storeSizes(successor, bundle, bundle.listCompleteSeals());
 
-        assertThat(StreamSizes.loadSizes(successor, registry, "run")).containsOnlyKeys(new StreamId(0, 0, 1));
+        assertThat(StreamSizes.loadSizes(successor, registry, "run")).containsOnlyKeys(RUN.listStreams());
     }
 
     @ParameterizedTest
@@ -66,27 +67,49 @@ class EvidenceMonitorTest extends RegistryFixture {
                 directory.resolve("output"),
                 file -> isArchived || !file.toString().endsWith(".stream"),
                 archive);
-        RunArchives.Archive evidence = new RunArchives.Archive(archives.storeFile(archive), 1);
-        StreamSizes.storeSizes(session, bundle, bundle.listCompleteSeals());
+        StreamSizes.storeSizes(
+                session, bundle, List.of(bundle.listCompleteSeals().getLast()));
+        EvidenceMonitor monitor = finishRun(archives.storeFile(archive));
+
+        monitor.checkRuns();
+
+        assertThat(monitor.listLosses()).hasSize(isArchived ? 0 : 1);
+    }
+
+    @Test
+    void shouldListArchivesThatNoWitnessHoldsUntilTheLossIsAccepted() throws Exception {
+        EvidenceMonitor monitor = finishRun(Sha256.digestBytes(new byte[1]));
+
+        monitor.checkRuns();
+
+        assertThat(monitor.acceptLosses())
+                .extracting(LostWrite::kind)
+                .containsExactly(LostWrite.Kind.FINISHED, LostWrite.Kind.EVIDENCE);
+        monitor.checkRuns();
+        assertThat(monitor.listLosses()).isEmpty();
+        assertThat(EvidenceMonitor.listExpectedArchives(new RunStore(session).getRun("run")))
+                .isEmpty();
+    }
+
+    private EvidenceMonitor finishRun(String archiveDigest) {
+        RunArchives.Archive archive = new RunArchives.Archive(archiveDigest, 1);
         RunStore runs = new RunStore(session);
         runs.addRun(createSpec("run", "red", "", ""));
         runs.updateRun(
                 "run",
                 run -> run.withAllocation(new Allocation(Instant.EPOCH, List.of(), 1))
-                        .withEvidence(evidence)
-                        .withPublication(new Completion(
-                                Instant.EPOCH, Outcome.PASS, false, "", "sha256:0", null, null, List.of())));
+                        .withEvidence(archive)
+                        .withCompletion(
+                                archive,
+                                new Completion(
+                                        Instant.EPOCH, Outcome.PASS, false, "", "sha256:0", null, null, List.of())));
         // The run's second shard is not in this topology, so no node is called.
         WitnessTopology topology =
                 new WitnessTopology(Stream.of(1, 2, 3).map(Address::ofLoopback).toList());
-        EvidenceMonitor monitor = new EvidenceMonitor(
+        return new EvidenceMonitor(
                 session,
                 registry,
                 runs,
                 new BundleStore(archives, new WitnessClient(vertx, credentials, topology), Duration.ZERO, directory));
-
-        monitor.checkRuns();
-
-        assertThat(monitor.listLosses()).hasSize(isArchived ? 0 : 1);
     }
 }

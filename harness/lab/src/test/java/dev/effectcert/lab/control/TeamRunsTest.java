@@ -3,6 +3,7 @@ package dev.effectcert.lab.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.lab.api.BuildSummary;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RegistryFixture;
@@ -40,6 +41,17 @@ class TeamRunsTest {
         assertThat(stored.getOutcome()).isEqualTo(Outcome.PASS);
         assertThat(isCertified(stored)).isFalse();
         assertThat(isCertified(CERTIFYING_PASS, stored)).isTrue();
+    }
+
+    @Test
+    void shouldNotCertifyBuildWhoseFailureARestoreHasReplaced() {
+        RunRecord run = createRun(Outcome.RUNNER_BLOCKED, true, null);
+        RunRecord restored = run.withCompletion(
+                run.archives().reports(), run.completion().withOtherVerdict(Outcome.FAIL, "receipt"));
+
+        assertThat(TeamRuns.summarizeBuild(List.of(CERTIFYING_PASS, restored)))
+                .returns(Outcome.FAIL, BuildSummary::outcome)
+                .returns(false, BuildSummary::certified);
     }
 
     private static boolean isCertified(RunRecord... runs) {

@@ -43,7 +43,8 @@ class ReceiptQuorumTest {
                 .contains(Set.copyOf(coordinators))
                 .allMatch(readers -> before.stream().noneMatch(writers -> Collections.disjoint(readers, writers)));
         assertThat(coordinators).allMatch(coordinator -> before.contains(Set.of(coordinator, holders.getFirst())));
-        assertThat(after)
+        assertThat(after).as("the signer may be the only holder").allMatch(nodes -> nodes.containsAll(coordinators));
+        assertThat(before)
                 .filteredOn(nodes -> nodes.size() == holders.size() - 1)
                 .hasSize(coordinatorCount == 1 ? agentCount : holders.size());
     }

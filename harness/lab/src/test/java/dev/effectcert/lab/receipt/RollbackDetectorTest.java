@@ -330,6 +330,43 @@ class RollbackDetectorTest extends RegistryFixture {
                 .until(() -> Files.exists(directory.resolve("erased/receipts/run.started")));
     }
 
+    @Test
+    void shouldNeedNoOtherCoordinatorAfterARollingRestartOfTheMembers() throws IOException {
+        startNode("third");
+        Predicate<Address> isSurvivor = nodes.subList(0, 2)::contains;
+        AtomicReference<Set<String>> instanceIds = new AtomicReference<>(Set.of("a1", "b1"));
+        ReceiptQuorum quorum = new ReceiptQuorum(nodes, nodes.subList(1, 3), instanceIds::get);
+        startEpoch(nodes);
+        detector.checkEarlierRuns(_ -> true, quorum);
+
+        instanceIds.set(Set.of("a2", "b1"));
+        detector.checkEarlierRuns(isSurvivor, quorum);
+        instanceIds.set(Set.of("a2", "b2"));
+
+        detector.confirmQuorum("run", isSurvivor, quorum);
+        instanceIds.set(Set.of("a3", "b3"));
+        detector.checkEarlierRuns(isSurvivor, quorum);
+        assertThatThrownBy(() -> detector.confirmQuorum("run", isSurvivor, quorum))
+                .hasMessageContaining("last restart");
+    }
+
+    @Test
+    void shouldEndTheEpochIfRestartedMembersHoldAnotherRegistryWithTheSameEpoch() throws Exception {
+        AtomicReference<Set<String>> instanceIds = new AtomicReference<>(Set.of("current"));
+        ReceiptQuorum quorum = new ReceiptQuorum(nodes, nodes, instanceIds::get);
+        restartRegistry(directory.resolve("original"), directory.resolve("current"));
+        finishRun(Outcome.FAIL);
+        detector.checkEarlierRuns(_ -> true, quorum);
+        assertThat(session.isOpen()).isTrue();
+
+        restartRegistry(directory.resolve("original"), directory.resolve("other"));
+        instanceIds.set(Set.of("other"));
+
+        assertThatThrownBy(() -> detector.checkEarlierRuns(_ -> true, quorum)).hasMessageContaining("other records");
+        assertThatThrownBy(detector::listLostWrites).hasMessageContaining("other records");
+        assertThat(session.isOpen()).isFalse();
+    }
+
     private void startEpoch(List<Address> reachableNodes) {
         session = openSession();
         runs = new RunStore(session);
