@@ -1,6 +1,11 @@
 package dev.effectcert.lab.node;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SYNC_INTERVAL = Duration.ofMillis(250);
 
     private record Fault(String state, long expiryNs) {}
 
@@ -26,6 +32,7 @@ public final class DiskMonitor implements AutoCloseable {
     // Measured at start-up, because loading the bean needs a descriptor too.
     private final FileDescriptors descriptors = FileDescriptors.measureProcess();
     private final PeriodicTask task;
+    private final PeriodicTask syncTask;
     private volatile @Nullable Fault fault;
     private volatile long lastCheckNs = System.nanoTime();
 
@@ -36,6 +43,8 @@ public final class DiskMonitor implements AutoCloseable {
         this.faultListener = faultListener;
         checkDisk();
         task = new PeriodicTask("disk-monitor", POLL_INTERVAL, this::checkDisk);
+        // A sync can take seconds while a build fills the disk, and must not delay the check of free space.
+        syncTask = new PeriodicTask("disk-sync-monitor", SYNC_INTERVAL, this::checkSync);
     }
 
     public boolean isHealthy() {
@@ -51,6 +60,7 @@ public final class DiskMonitor implements AutoCloseable {
     @Override
     public void close() {
         task.close();
+        syncTask.close();
     }
 
     private Optional<String> findFaultState() {
@@ -76,15 +86,34 @@ public final class DiskMonitor implements AutoCloseable {
                 Files.deleteIfExists(Files.write(directory.resolve("disk-probe"), new byte[1]));
             }
         } catch (IOException e) {
-            if (FileDescriptors.isExhaustion(e)) {
-                recordFault(
-                        FileDescriptors.EXHAUSTED_STATE,
-                        "the process ran out of file descriptors, with " + descriptors.describeLimit());
-            } else {
-                recordFault("disk-failing", "the disk refused a write: " + e);
-            }
+            recordWriteError(e);
         } finally {
             lastCheckNs = System.nanoTime();
+        }
+    }
+
+    /** A buffered write succeeds on a failing device, and on a thinly provisioned volume whose pool is full. */
+    private void checkSync() {
+        Path file = directory.resolve("sync-probe");
+        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+            channel.write(ByteBuffer.allocate(1));
+            channel.force(true);
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            // The interrupt of close() also fails a write.
+            if (!Thread.currentThread().isInterrupted()) {
+                recordWriteError(e);
+            }
+        }
+    }
+
+    private void recordWriteError(IOException e) {
+        if (FileDescriptors.isExhaustion(e)) {
+            recordFault(
+                    FileDescriptors.EXHAUSTED_STATE,
+                    "the process ran out of file descriptors, with " + descriptors.describeLimit());
+        } else {
+            recordFault("disk-failing", "the disk refused a write: " + e);
         }
     }
 

@@ -17,6 +17,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DiskMonitorTest {
     @Test
+    void shouldReportASyncThatFails(@TempDir Path directory) throws IOException {
+        // This device accepts a write and refuses fsync.
+        Files.createSymbolicLink(directory.resolve("sync-probe"), Path.of("/dev/null"));
+
+        try (DiskMonitor monitor = new DiskMonitor(directory, Duration.ofMinutes(5), _ -> {})) {
+            await().atMost(Duration.ofMinutes(1)).until(() -> !monitor.isHealthy());
+
+            assertThat(monitor.describeHealth(true, "ready", null).state()).isEqualTo("disk-failing");
+        }
+    }
+
+    @Test
     void shouldReportAWriteThatHangs(@TempDir Path directory) throws IOException {
         Path probe = directory.resolve("disk-probe");
         try (DiskMonitor monitor = new DiskMonitor(directory, Duration.ofSeconds(1), _ -> {});
