@@ -40,6 +40,7 @@ public final class ExperimentScheduler implements JobSource {
     private static final int EXPERIMENTS_PER_RECORD = 32;
     private static final Reply FINISHED = new Reply(List.of(), 0, true);
 
+    private final RunDescription run;
     private final ExperimentSelector selector;
     private final Consumer<Event> recorder;
     private final JobQueue queue = new JobQueue();
@@ -67,12 +68,15 @@ public final class ExperimentScheduler implements JobSource {
         final List<Integer> inapplicableAgents = new ArrayList<>();
         /** The same for each undisturbed attempt, which includes the inapplicable ones. */
         final List<Integer> undisturbedAgents = new ArrayList<>();
+        /** The agents that hold only cells and stalled during an attempt. They get no further one. */
+        final Set<Integer> excludedAgents = new HashSet<>();
         /** The agent of the running or last attempt, unless the job is queued. */
         int agent = NO_AGENT;
     }
 
     /** {@code recorder} records the plan, so that the judge sees any experiment that is missing. */
     public ExperimentScheduler(RunDescription run, List<Scenario> scenarios, Consumer<Event> recorder) {
+        this.run = run;
         selector = new ExperimentSelector(run, scenarios);
         this.recorder = recorder;
     }
@@ -109,7 +113,10 @@ public final class ExperimentScheduler implements JobSource {
                 .limit(request.idleCellCount())
                 .flatMap(Optional::stream)
                 .toList();
-        Reply reply = new Reply(jobs, queue.countJobs(this::isEligible), hasPlan && unfinishedJobs.isEmpty());
+        Reply reply = new Reply(
+                jobs,
+                queue.countJobs(job -> isEligible(job, request.agent())),
+                hasPlan && unfinishedJobs.stream().allMatch(job -> isExcluded(job, request.agent())));
         lastExchanges.put(request.agent(), new Exchange(request.sequence(), reply));
         return reply;
     }
@@ -142,15 +149,22 @@ public final class ExperimentScheduler implements JobSource {
         return (int) jobs.stream().filter(job -> !job.traced()).count();
     }
 
+    private boolean isExcluded(Job job, int agent) {
+        return Objects.requireNonNull(states.get(job)).excludedAgents.contains(agent);
+    }
+
     /** Clock faults run one at a time, so that they share their cells. */
-    private boolean isEligible(Job job) {
+    private boolean isEligible(Job job, int agent) {
+        if (isExcluded(job, agent)) {
+            return false;
+        }
         return !job.needsClockCell()
                 || !unfinishedJobs.contains(lastClockJob)
                 || Objects.requireNonNull(states.get(lastClockJob)).agent == JobState.NO_AGENT;
     }
 
     private Optional<Job> assignJob(int agent) {
-        Optional<Job> nextJob = queue.pollJob(this::isEligible);
+        Optional<Job> nextJob = queue.pollJob(job -> isEligible(job, agent));
         nextJob.ifPresent(job -> {
             JobState state = Objects.requireNonNull(states.get(job));
             state.agent = agent;
@@ -183,12 +197,22 @@ public final class ExperimentScheduler implements JobSource {
         if (result.status() == Status.INAPPLICABLE) {
             state.inapplicableAgents.add(agent);
         }
+        if (result.status() == Status.LAB_NOISE && run.isCellAgent(agent) && isFirstAgentPolling()) {
+            // An optional agent must not use up the attempts that the run would have had without it.
+            state.excludedAgents.add(agent);
+            state.attemptCount = Math.max(0, state.attemptCount - 1);
+        }
         if (result.trace() != null) {
             planFromTrace(result.trace(), state.agent);
         } else {
             state.lastResult = result;
             retryIfDue(result, state);
         }
+    }
+
+    private boolean isFirstAgentPolling() {
+        Exchange last = lastExchanges.get(AGENT);
+        return last == null || !last.reply().finished();
     }
 
     private void retryIfDue(JobResult result, JobState state) {

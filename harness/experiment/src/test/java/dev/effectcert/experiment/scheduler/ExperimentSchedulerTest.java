@@ -43,6 +43,8 @@ class ExperimentSchedulerTest {
             Point.atStep(Point.Kind.GATE, 1),
             Point.atStep(Point.Kind.EFFECT, 1));
     private static final Profile THOROUGH = Profiles.load(Profiles.THOROUGH);
+    private static final RunDescription RUN_WITH_CELL_AGENT =
+            new RunDescription("run", "test", "sha256:0", 1, MANIFEST, THOROUGH, 3, 1, 1, null, 1);
 
     /** Agents with a few cells each, which finish their jobs in a seeded order and send every request twice. */
     private static final class ScriptedRun {
@@ -66,16 +68,17 @@ class ExperimentSchedulerTest {
         }
 
         ScriptedRun(Profile profile, @Nullable Experiment replay, List<Scenario> scenarios) {
-            scheduler = new ExperimentScheduler(
-                    new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 3, 1, 1, replay, null),
-                    scenarios,
-                    event -> {
-                        if (event instanceof ExperimentsPlanned planned) {
-                            planned.experiments()
-                                    .forEach(experiment -> isRequiredByExperiment.merge(
-                                            experiment, planned.required(), Boolean::logicalOr));
-                        }
-                    });
+            this(new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 3, 1, 1, replay, null), scenarios);
+        }
+
+        ScriptedRun(RunDescription run, List<Scenario> scenarios) {
+            scheduler = new ExperimentScheduler(run, scenarios, event -> {
+                if (event instanceof ExperimentsPlanned planned) {
+                    planned.experiments()
+                            .forEach(experiment ->
+                                    isRequiredByExperiment.merge(experiment, planned.required(), Boolean::logicalOr));
+                }
+            });
             scheduler.planRun();
         }
 
@@ -335,6 +338,29 @@ class ExperimentSchedulerTest {
         assertThat(Collections.frequency(late.listAttempts(0), experiment)).isEqualTo(2);
 
         assertThat(Collections.frequency(late.finishRun(0, 1), experiment)).isEqualTo(6);
+    }
+
+    @Test
+    void shouldLeaveEveryAttemptToOtherAgentsIfCellAgentAlwaysStalls() {
+        ScriptedRun stalled = new ScriptedRun(RUN_WITH_CELL_AGENT, List.of());
+        stalled.status = Status.LAB_NOISE;
+        List<Experiment> disturbed = stalled.finishRun(2);
+
+        assertThat(disturbed).isNotEmpty().doesNotHaveDuplicates();
+        assertThat(Collections.frequency(stalled.finishRun(0), disturbed.getFirst()))
+                .isEqualTo(6);
+        assertThat(stalled.listAttempts(0)).hasSize(6 * disturbed.size());
+    }
+
+    @Test
+    void shouldRetryOnStalledCellAgentIfFirstAgentHasFinished() {
+        ScriptedRun late = new ScriptedRun(RUN_WITH_CELL_AGENT, List.of());
+        Experiment experiment = late.finishRun(2).getLast();
+        late.finishRun(0);
+
+        late.advanceAgent(2, List.of(new JobResult(new Job(experiment, false), Status.LAB_NOISE, null, Duration.ZERO)));
+
+        assertThat(Collections.frequency(late.finishRun(2), experiment)).isEqualTo(2);
     }
 
     @Test
