@@ -15,6 +15,7 @@ import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.supervisor.engine.EngineStartException;
+import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.nio.file.Path;
@@ -79,6 +80,9 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     @Override
     public JobResult runJob(Job job) {
         Stopwatch age = new Stopwatch(cell.getRecorder());
+        // A correct process may exit upon each injected fault, and a cell can get any number of jobs.
+        cell.getDeployment().getHosts().forEach(Host::resetExitCount);
+        cell.getDeployment().getServices().forEach(Service::resetExitCount);
         if (job.traced()) {
             Optional<Trace> trace = callInCell(Optional.empty(), () -> traceExperiment(job.experiment()));
             return new JobResult(

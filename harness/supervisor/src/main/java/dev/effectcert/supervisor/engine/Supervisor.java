@@ -108,6 +108,10 @@ public abstract class Supervisor implements AutoCloseable {
         }
     }
 
+    public void resetExitCount() {
+        unrequestedExitCount.set(0);
+    }
+
     /** Returns the latest incarnation, which may have exited. */
     public Incarnation getIncarnation() {
         return Objects.requireNonNull(current, "the process was never started");

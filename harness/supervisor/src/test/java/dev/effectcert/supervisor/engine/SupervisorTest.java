@@ -129,6 +129,21 @@ class SupervisorTest {
     }
 
     @Test
+    void shouldCountOnlyExitsSinceTheLastReset() throws IOException {
+        createService(EXIT_ON_REQUEST, List.of("true"), 30);
+        service.ensureRunning();
+        for (int exitCount = 1; exitCount <= Supervisor.MAX_UNREQUESTED_EXITS + 1; exitCount++) {
+            service.resetExitCount();
+            requestExit();
+            int expectedEventCount = 2 + 3 * exitCount;
+            await().pollInterval(Duration.ofMillis(5))
+                    .until(() -> failure.isDone() || recorder.events.size() == expectedEventCount);
+        }
+
+        assertThat(failure).isNotDone();
+    }
+
+    @Test
     void shouldLeaveReservedProcessToItsFault() {
         createService("sleep 60", List.of("true"), 30);
         service.ensureRunning();
