@@ -20,3 +20,6 @@ since the reply then acknowledges no grant, and otherwise leaves doubt. So the c
 
 **Open.** The reply need not be to a probe. A Python engine that evicts a healthy owner when a progress request times out did so in 12 workflows. No repeat failed, and one undetermined repeat alone blocked the run.
 Both requests recur during a step and name the workflow, and the eviction follows either after a lease, so the records differ only in a request's name. Test: `ExperimentLossesTest.knownIssueHeldReplyToAnyRequestOfAPeerExcusesATakeover`.
+
+Both engines were then run with every delay of those requests, and both passed. In each of the 6 experiments that hold the owner's reply, they left the same kinds of record in the same order, apart from `WorkflowNamed`.
+Requiring that the peer had no other answer from the owner meanwhile was considered, and not built: it would block a correct engine whose peers also forward status requests.

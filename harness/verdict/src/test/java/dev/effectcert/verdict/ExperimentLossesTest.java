@@ -614,6 +614,20 @@ class ExperimentLossesTest {
         writeAfterClose(script, 30, -5000).assertRepeat(AVOIDABLE_REPEAT);
     }
 
+    /** The driver saw the close, and fails the write without sending it. An engine that omits the write leaves the same records. */
+    @Test
+    void knownIssueUnseenWriteOnAClosedConnectionFailsACorrectEngine() {
+        Reason reason = scriptRepeat(2100)
+                .crashServices(-5000, -4000)
+                .addEvent(-4990, new ConnectionClosed(A, false, false))
+                .getRepeat()
+                .reason();
+
+        assertThatThrownBy(() -> assertThat(reason).isIn(AVOIDABLE_REPEAT, UNDETERMINED_REPEAT))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("UNJUSTIFIED_REPEAT");
+    }
+
     private static StepScript writeAfterClose(StepScript script, long writeMs, long closeMs) {
         var traffic = new ConnectionClosed.Traffic(
                 "", 0, 9_000_000_000L, false, List.of(), null, false, (writeMs - closeMs) * 1_000_000);
