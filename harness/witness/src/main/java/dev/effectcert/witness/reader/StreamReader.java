@@ -4,6 +4,7 @@ import dev.effectcert.evidence.stream.Batch;
 import dev.effectcert.evidence.stream.BatchSink;
 import dev.effectcert.evidence.stream.CorruptStreamException;
 import dev.effectcert.evidence.stream.HashChain;
+import dev.effectcert.witness.rpc.Futures;
 import dev.effectcert.witness.rpc.ReplicaApi;
 import dev.effectcert.witness.rpc.Scheduler;
 import dev.effectcert.witness.rpc.StreamKey;
@@ -26,6 +27,10 @@ import java.util.function.Predicate;
 /** Assembles one stream from the ranges that its replicas hold, and verifies each batch. Blocking; not thread-safe. */
 final class StreamReader {
     private static final Duration SLOW_READ_THRESHOLD = Duration.ofMillis(200);
+
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
+
+    private record Read(int replicaIndex, long startNs, CompletableFuture<byte[]> result) {}
 
     private final Scheduler scheduler;
     private final List<? extends ReplicaApi> replicas;
@@ -77,17 +82,11 @@ final class StreamReader {
         Set<Integer> failedReplicas = new HashSet<>();
         boolean allCallsEnded = false;
         while (!isComplete.test(chain)) {
-            states.collectEndedCalls();
-            Optional<Integer> source = listSources(states.getResponses(), allCallsEnded).stream()
-                    .filter(index -> !failedReplicas.contains(index))
-                    .min(Comparator.comparingLong(index -> slowReadsNs.getOrDefault(index, 0L)));
-            if (source.isPresent()) {
-                long startNs = scheduler.getNanoTime();
-                if (!readFromReplica(replicas.get(source.get()))) {
-                    failedReplicas.add(source.get());
+            Optional<Read> read = awaitFirstRead(states, allCallsEnded, failedReplicas);
+            if (read.isPresent()) {
+                if (!acceptRead(read.get().result())) {
+                    failedReplicas.add(read.get().replicaIndex());
                 }
-                long durationNs = scheduler.getNanoTime() - startNs;
-                slowReadsNs.put(source.get(), durationNs < SLOW_READ_THRESHOLD.toNanos() ? 0 : durationNs);
             } else if (allCallsEnded) {
                 return failedReplicas.isEmpty() && states.getResponses().size() == replicas.size();
             } else {
@@ -121,9 +120,40 @@ final class StreamReader {
         return sources;
     }
 
-    private boolean readFromReplica(ReplicaApi replica) throws IOException {
-        CompletableFuture<byte[]> read = replica.readBatches(key, chain.getEndOffset());
-        scheduler.awaitCompletion(read);
+    /** Asks one more replica for the next batches after each {@link #HEDGE_DELAY}. Returns empty if none is known to hold them. */
+    private Optional<Read> awaitFirstRead(
+            Broadcast<StreamState> states, boolean allCallsEnded, Set<Integer> failedReplicas) throws IOException {
+        Set<Integer> excludedReplicas = new HashSet<>(failedReplicas);
+        List<Read> reads = new ArrayList<>();
+        while (reads.stream().noneMatch(read -> read.result().isDone())) {
+            states.collectEndedCalls();
+            listSources(states.getResponses(), allCallsEnded).stream()
+                    .filter(index -> !excludedReplicas.contains(index))
+                    .min(Comparator.comparingLong(index -> slowReadsNs.getOrDefault(index, 0L)))
+                    .ifPresent(index -> {
+                        excludedReplicas.add(index);
+                        reads.add(new Read(
+                                index,
+                                scheduler.getNanoTime(),
+                                replicas.get(index).readBatches(key, chain.getEndOffset())));
+                    });
+            if (reads.isEmpty()) {
+                return Optional.empty();
+            }
+            CompletableFuture<Boolean> wakeUp = new CompletableFuture<>();
+            scheduler.scheduleTask(HEDGE_DELAY, () -> wakeUp.complete(true));
+            reads.forEach(read ->
+                    Futures.addCallbacks(read.result(), _ -> wakeUp.complete(true), _ -> wakeUp.complete(true)));
+            scheduler.awaitCompletion(wakeUp);
+        }
+        for (Read read : reads) {
+            long durationNs = scheduler.getNanoTime() - read.startNs();
+            slowReadsNs.put(read.replicaIndex(), durationNs < SLOW_READ_THRESHOLD.toNanos() ? 0 : durationNs);
+        }
+        return reads.stream().filter(read -> read.result().isDone()).findFirst();
+    }
+
+    private boolean acceptRead(CompletableFuture<byte[]> read) throws IOException {
         if (read.isCompletedExceptionally()) {
             return false;
         }

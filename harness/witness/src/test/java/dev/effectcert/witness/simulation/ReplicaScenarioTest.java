@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -152,7 +153,7 @@ class ReplicaScenarioTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void shouldReadOnlyOnceFromASlowReplica(int slowIndex) throws IOException {
+    void shouldNotWaitForASlowReplica(int slowIndex) throws IOException {
         cluster.clock.runFor(SECOND_NS);
         while (cluster.nodes.getFirst().replica.describeStream(KEY).resultNow().ranges().stream()
                 .noneMatch(range -> range.end() > 3 << 20)) {
@@ -165,17 +166,23 @@ class ReplicaScenarioTest {
         AtomicInteger slowReadCount = new AtomicInteger();
         links.set(slowIndex, (ReplicaApi) Proxy.newProxyInstance(
                 ReplicaApi.class.getClassLoader(), new Class<?>[] {ReplicaApi.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("readBatches")) {
-                        slowReadCount.incrementAndGet();
-                        cluster.clock.runFor(4 * SECOND_NS);
+                    CompletableFuture<?> response =
+                            (CompletableFuture<?>) method.invoke(cluster.nodes.get(slowIndex).replica, arguments);
+                    if (!method.getName().equals("readBatches")) {
+                        return response;
                     }
-                    return method.invoke(cluster.nodes.get(slowIndex).replica, arguments);
+                    slowReadCount.incrementAndGet();
+                    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+                    cluster.clock.scheduleTask(60 * SECOND_NS, () -> delay.complete(true));
+                    return delay.thenCompose(_ -> response);
                 }));
 
+        long startNs = cluster.clock.getNanoTime();
         StreamSeal copied =
                 new ShardClient(coordinator, links, Duration.ofSeconds(30)).copyStream(KEY.runId(), seal, _ -> {});
 
         assertThat(copied).isEqualTo(seal);
+        assertThat(cluster.clock.getNanoTime() - startNs).isLessThan(2 * SECOND_NS);
         assertThat(slowReadCount).hasValueLessThanOrEqualTo(1);
     }
 
