@@ -3,6 +3,7 @@ import socket
 import unittest
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from multiprocessing import get_context
 from threading import Thread
 from time import monotonic, sleep
 from unittest.mock import Mock
@@ -13,13 +14,18 @@ STEP = Step(stepToken="token", payload="payload", dependsOn=[], gated=False)
 
 
 class GatewayClientTest(unittest.TestCase):
-    def start_gateway(self, *responses: int | str) -> tuple[GatewayClient, list[str]]:
+    def start_gateway(self, *responses: int | str, http_version: str = "HTTP/1.0") -> tuple[GatewayClient, list[str]]:
         """Start a gateway that gives each of the responses in turn, and then 204."""
         requests: list[str] = []
         actions = iter(responses)
+        client_ports: set[int] = set()
+        self.client_ports = client_ports
 
         class Handler(BaseHTTPRequestHandler):
+            protocol_version = http_version
+
             def do_POST(self) -> None:
+                client_ports.add(self.client_address[1])
                 requests.append(f"{self.path} {self.rfile.read(int(self.headers['Content-Length'])).decode()}")
                 action = next(actions, 204)
                 if isinstance(action, int):
@@ -39,6 +45,15 @@ class GatewayClientTest(unittest.TestCase):
         gateway, requests = self.start_gateway(503, 429, "close", "hold")
         gateway.run_step(STEP, "logical")
         self.assertEqual(requests, [requests[0]] * 5)
+
+    def test_does_not_share_an_idle_connection_with_a_forked_process(self) -> None:
+        gateway, _ = self.start_gateway(http_version="HTTP/1.1")
+        gateway.run_step(STEP, "parent")
+        child = get_context("fork").Process(target=gateway.run_step, args=[STEP, "child"])
+        child.start()
+        child.join()
+        self.assertEqual(child.exitcode, 0)
+        self.assertGreater(len(self.client_ports), 1)
 
     def test_does_not_retry_a_refusal(self) -> None:
         gateway, requests = self.start_gateway(410)
