@@ -49,18 +49,18 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J7, D29 | Fixed by a longer sequence; shown in one filtered run |  | [undetermined-repeats](bug-undetermined-repeats.md) |
 | J8, D36 | Fixed for the harness's own timing. An engine's randomness still varies a trace | `PointExtractorTest`, `TracedRunsTest` | [heartbeat-in-a-wait](bug-heartbeat-in-a-wait.md) |
 | J9, D23 | Fixed | `TunnelDelayTest` | [tunnel-delay-unrecorded](bug-tunnel-delay-unrecorded.md) |
-| J10, D32, D39 | The README is corrected. The adapters have not run all of `thorough` under rules 4 |  |  |
+| J10, D32, D39 | The README is corrected. On 06cdf5fb, DBOS, db-scheduler and Temporal passed all of `thorough`, and BullMQ failed only by its known duplicate tick |  |  |
 | J11, J60, D22, D62 | Fixed | `LeaseSimulationTest` | [simulator-command](bug-simulator-command.md) |
 | J12, J25, J33, D27, D30 | Argued to be inherent |  | [undetermined-repeats](bug-undetermined-repeats.md) |
 | J13 | Partly fixed. The rest is inherent: it has a correct twin with the same records | `TwinTest`, `ClaimBoundTest`, and its `knownIssue*` | [queue-time-as-step-timeout](bug-queue-time-as-step-timeout.md) |
 | J14, D17 | Fixed for an engine that runs a workflow on one host. Inherent for shared queues: a correct twin has the same records | `TwinTest`, `MissingEffectClassifierTest.knownIssue*` | [any-host-excuses-abandonment](bug-any-host-excuses-abandonment.md) |
 | J15, D7, D8, J16, J17 | Fixed, except for the first race and requests of equal size. D8 is argued to be inherent. J17 is reduced: `quick` has each order twice | `RacesTest`, and its `knownIssue*` | [proven-race-misses-defect](bug-proven-race-misses-defect.md) |
-| J18, D16 | Fixed, except for ids that are derived from the step token. A fix for those broke another promise, and was undone | `ManifestContradictionTest`, and its `knownIssue*` | [ack-timeout-untested](bug-ack-timeout-untested.md) |
+| J18, D16 | Fixed | `ManifestContradictionTest`, `WorkflowFactoryTest` | [ack-timeout-untested](bug-ack-timeout-untested.md) |
 | J19, D13 | Fixed, except for short connections that are rare or reset | `ProxyBypassTest`, `SocketTableTest.knownIssue*` | [short-proxy-bypass](bug-short-proxy-bypass.md) |
 | J21 | Fixed; not measured at full size | `ServiceCrashTest` | [service-crash-with-stored-workflows](bug-service-crash-with-stored-workflows.md) |
-| J22, D9 to D12, D14 | Own keys and most sequences are required, and TLS is staged. D12 is fixed for certification and replay, and D14 in part. Open: D10 and J22 | `EnumeratorTest.knownIssue*` | [optional-faults](bug-optional-faults.md) |
+| J22, D9 to D12, D14 | Own keys and most sequences are required, and TLS is staged. D12 is fixed for certification and replay, and D14 in part. D10 gets six attempts, and J22 a zone west of UTC; the rest of both is argued to be inherent | `EnumeratorTest.knownIssue*` | [optional-faults](bug-optional-faults.md) |
 | J28, D53 | Not reproduced; two unbounded waits were removed | `SharedJudgeTest` | [deposed-coordinator-waits-for-workers](bug-deposed-coordinator-waits-for-workers.md) |
-| J29, J49 | A stuck candidate is fixed. J29 is open: at a load average above 200, one case of `RegistryFaultTest` timed out again. Its members took 30 s to start, and no election was stuck | `RegistryFaultTest` | [registry-under-starvation](bug-registry-under-starvation.md) |
+| J29, J49 | A stuck candidate is fixed. J29 is a matter of speed: at a load average above 200, one case of `RegistryFaultTest` timed out because its members took 30 s to start, and no election was stuck | `RegistryFaultTest` | [registry-under-starvation](bug-registry-under-starvation.md) |
 | J30, D37 | Fixed, unless the signer's disk is restored too | `LabRollbackTest`, `RollbackDetectorTest.knownIssue*` | [second-verdict-after-restore](bug-second-verdict-after-restore.md) |
 | J31 | Fixed | `ArchiveStoreTest` | [archive-deletion-and-repair](bug-archive-deletion-and-repair.md) |
 | J32, D34 | Fixed | `GatewaySealTest`, `SealProtocolTest` | [attempt-between-confirmation-and-commit](bug-attempt-between-confirmation-and-commit.md) |
@@ -103,18 +103,10 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 
 None has been examined further. Most come from reading.
 
-- A correct worker that only received its workflow from a stopped peer is blocked.
-- An agent that holds only cells and stalls together with the coordinator, or during a takeover, may return undropped and block the run.
-- An active coordinator whose API port alone is unreachable probably keeps its lease.
-- `StreamReader` stays on a slow replica that still responds. With a silent witness, a standby's `/metrics` may take 10 s, and `lab recover` may report no loss.
-- `GET /rollback` once listed a run with a defective stream as lost evidence, although it downloads.
-- `.started` marks are not copied again to an erased disk. A node binds to whatever its name resolves to, which can be 127.0.1.1.
-- `checkedAt` is wall-clock time, so a coordinator whose clock is ahead could keep the smaller quorum of receipts across a later restore.
-- `StreamSizes` is written once, but a retried publication can archive other streams.
-- The agent restarts the quiet window at 90% of `canaryLapse`, and the judge counts a hang from 100%.
-- A service's own short Unix connections could use up the pauses that would find a bypass. A host that answers 404 on a store error satisfies the probe.
-- One missing response at calibration drops a probe, as does a store that hangs while an agent is dropped. Cells with shifted clocks are never probed.
-- A long partition may count as two losses if the service's close follows the host's. `claimWaitNs` may turn a failure into a block.
-- An asynchronous outbox's messages race with a failed body, and can become required points.
-- A correct engine that commits both branches together was `blocked` as `branches-not-concurrent`, and a sharded one on `partition-recovery`.
+- A host that answers 404 on a store error satisfies the probe. With several agents, a restart of one agent's quiet window does not repeat the connection probes of the services' agent.
+- A coordinator whose fsync alone hangs probably keeps its lease. A healthy agent that is cut off from the witnesses may receive every rerun.
+- An agent that is lost just after committing the seal may give a `pass` with an `abortCause`. A brief cut between agents, with a short `startTimeout`, may give `engine-not-started`.
+- With coordinators and clients left running through a restore, the newer disk was twice `registry-diverged`, so a write probably precedes the detection.
+- `verify` may not say that a certification of 0.3.0 no longer certifies, and the text of `status` never shows `certified`. A cancellation during the installation gave a misleading warning about logs once.
+- The lab page refused a valid sparse pax archive as corrupt. The Java SDK closes the connection instead of answering 500 if a host throws an undeclared checked exception.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.
