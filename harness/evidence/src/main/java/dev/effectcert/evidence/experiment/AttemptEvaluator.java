@@ -162,7 +162,7 @@ final class AttemptEvaluator {
             case SEND_SIGNAL -> SignalSent.class;
             case FAIL_BODY -> BodyFailed.class;
             case DISPATCH_TO_RIVALS -> Dispatched.class;
-            case HOLD_STEP, OCCUPY_WORKERS, SATURATE_HOST -> GateOpened.class;
+            case HOLD_STEP, OCCUPY_WORKERS, SATURATE_HOST, HOLD_STEP_ON_EVERY_HOST -> GateOpened.class;
         };
     }
 

@@ -60,6 +60,7 @@ public final class Actions {
             case SEND_SIGNAL -> new CallEveryHost(context, context.workflow()::sendSignal);
             case FAIL_BODY -> new FailBody(context);
             case HOLD_STEP -> new HoldStep();
+            case HOLD_STEP_ON_EVERY_HOST -> new HoldStepOnEveryHost(context);
             case OCCUPY_WORKERS -> new OccupyWorkers(context, /* freesRivals= */ false);
             case SATURATE_HOST -> new OccupyWorkers(context, /* freesRivals= */ true);
         };

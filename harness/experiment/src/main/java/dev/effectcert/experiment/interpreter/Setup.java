@@ -11,13 +11,9 @@ import dev.effectcert.plan.experiment.Precondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Establishes the {@link Precondition} of an experiment. Not thread-safe. */
 final class Setup {
-    /** An engine may give every workflow to one host. */
-    private static final int MAX_WORKFLOWS_PER_HOST = 4;
-
     private static final int BURST_SIZE = 12;
 
     private final Experiment experiment;
@@ -54,20 +50,8 @@ final class Setup {
     /** Starts the other workflows one by one, and returns whether the tested one may be submitted. */
     boolean advanceBackground() {
         extendBurst(BURST_SIZE / 2);
-        if (experiment.precondition() != Precondition.SECOND_WORKFLOW) {
-            return true;
-        }
-        if (background.hasQueuedSteps()) {
-            return background.isSaturated(times.getExpiryTime());
-        }
-        int[] freeHosts = IntStream.range(0, hostCount)
-                .filter(host -> !background.occupiesHost(host))
-                .toArray();
-        if (freeHosts.length == 0 || background.getWorkflowCount() >= MAX_WORKFLOWS_PER_HOST * hostCount) {
-            return true;
-        }
-        background.submitWorkflow(freeHosts[0]);
-        return false;
+        return experiment.precondition() != Precondition.SECOND_WORKFLOW
+                || background.occupyEveryHost(times.getExpiryTime());
     }
 
     /** Must follow the submission of the tested workflow, which is then in the middle of the burst. */

@@ -377,6 +377,25 @@ class ActionsTest {
     }
 
     @Test
+    void shouldAddSlowStepsAfterCompletionUntilEveryHostRunsOne() {
+        FakeCell cell = new FakeCell(
+                new Injection(Point.COMPLETION, ActionKind.HOLD_STEP_ON_EVERY_HOST, Release.PAST_TIMEOUTS));
+        cell.storeEffect(0, 1);
+        cell.isCompleted = true;
+        List<Response> gates = new ArrayList<>();
+        for (int host : List.of(1, 1, 2, 0)) {
+            cell.advanceClock(200);
+            gates.add(cell.enterGate(host, cell.workflows.getLast().firstStep()));
+        }
+
+        cell.advanceClock(9900);
+        assertThat(cell.workflows).hasSize(5);
+        assertThat(gates).allMatch(gate -> gate.state.equals("held"));
+        cell.advanceClock(200);
+        assertThat(gates).allMatch(gate -> gate.state.equals("sent"));
+    }
+
+    @Test
     void shouldKeepOnlyTheBusiestHostSaturated() {
         FakeCell cell = new FakeCell(new Injection(Point.SUBMISSION, ActionKind.SATURATE_HOST, Release.PAST_TIMEOUTS));
         List<Response> gates = new ArrayList<>();

@@ -69,6 +69,8 @@ final class ActionCatalog {
             case FAIL_BODY -> hasRetries && kind == Kind.GATE;
             // CapabilityEnumerator chooses their points.
             case CRASH_ALL_HOSTS, SEND_SIGNAL -> false;
+            // FaultSequences adds it after an error.
+            case HOLD_STEP_ON_EVERY_HOST -> false;
             // Scenarios use these in place of the faults at traced messages.
             case STOP_HOST_BEFORE_ACK,
                     STOP_OTHER_HOST,

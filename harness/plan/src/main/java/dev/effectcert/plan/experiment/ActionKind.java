@@ -40,7 +40,8 @@ public enum ActionKind {
     FAIL_BODY("make the step's body fail"),
     HOLD_STEP("keep the step's body running"),
     OCCUPY_WORKERS("occupy every worker"),
-    SATURATE_HOST("occupy every worker of one host, beside idle rivals");
+    SATURATE_HOST("occupy every worker of one host, beside idle rivals"),
+    HOLD_STEP_ON_EVERY_HOST("keep a new step running on every host");
 
     private final String description;
 

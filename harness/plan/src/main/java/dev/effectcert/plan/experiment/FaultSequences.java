@@ -40,6 +40,7 @@ final class FaultSequences {
                         streamDisplacements().flatMap(this::streamFaultsBesideSuccessor),
                         streamDisplacements().flatMap(this::streamClaimsAfterOutages),
                         streamLaterTakeovers(trace),
+                        streamSlowStepsAfterErrors(),
                         streamLongFaults(trace),
                         ActionCatalog.streamLateRetries(
                                 trace.points(), catalog.hasLease() ? COMPLETION : PAST_TIMEOUTS),
@@ -183,6 +184,17 @@ final class FaultSequences {
                         fault,
                         new Injection(SECOND_GATE, ActionKind.HOLD_STEP, PAST_TIMEOUTS),
                         Enumerator.createCrash(manifest, SECOND_EFFECT)));
+    }
+
+    /** In a shared queue, the next step need not run on the host that met the error. */
+    private Stream<List<Injection>> streamSlowStepsAfterErrors() {
+        Injection slowSteps = new Injection(Point.COMPLETION, ActionKind.HOLD_STEP_ON_EVERY_HOST, PAST_TIMEOUTS);
+        return catalog.listInjections(WorkflowShape.TWO_STEPS, List.of(FIRST_GATE)).stream()
+                .filter(fault -> switch (fault.action()) {
+                    case RESET_CONNECTIONS, DROP_NEXT_REQUESTS, PARTITION_HOST -> true;
+                    default -> false;
+                })
+                .map(fault -> List.of(fault, slowSteps));
     }
 
     /** A recovery may not advance its fencing token, and an engine may treat a step differently after several. */

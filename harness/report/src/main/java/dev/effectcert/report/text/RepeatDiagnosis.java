@@ -82,7 +82,7 @@ final class RepeatDiagnosis {
                     case RACE_POLLS, STAGGER_POLLS ->
                         injections.size() > 1 ? LikelyCause.NON_ATOMIC_TAKEOVER : LikelyCause.NON_ATOMIC_CLAIM;
                     case OCCUPY_WORKERS -> LikelyCause.LEASE_EXPIRED_IN_QUEUE;
-                    case SATURATE_HOST -> LikelyCause.LEASE_NOT_RENEWED;
+                    case SATURATE_HOST, HOLD_STEP_ON_EVERY_HOST -> LikelyCause.LEASE_NOT_RENEWED;
                     case FAIL_BODY -> LikelyCause.FAILURE_RETRIED_TWICE;
                     default -> null;
                 });

@@ -29,8 +29,13 @@ public final class ExperimentShrinker {
                         + switch (injection.action()) {
                             case HOLD_STEP -> 0;
                             case CRASH_HOST, PAUSE_HOST, DELAY_MESSAGE -> 1;
-                            case RACE_POLLS, STAGGER_POLLS, OCCUPY_WORKERS, SATURATE_HOST, CRASH_SERVICES, FAIL_BODY ->
-                                3;
+                            case RACE_POLLS,
+                                    STAGGER_POLLS,
+                                    OCCUPY_WORKERS,
+                                    SATURATE_HOST,
+                                    HOLD_STEP_ON_EVERY_HOST,
+                                    CRASH_SERVICES,
+                                    FAIL_BODY -> 3;
                             default -> 2;
                         })
                 .sum();

@@ -12,10 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** One-step workflows whose first executions wait at their gates, and so occupy workers. Not thread-safe. */
 public final class BackgroundWorkflows {
     private static final WorkflowSpec SPEC = new WorkflowSpec(1, false, false, List.of(0), 0);
+
+    /** An engine may give every workflow to one host. */
+    private static final int MAX_WORKFLOWS_PER_HOST = 4;
 
     private final Cell cell;
     private final List<Submission> submissions = new ArrayList<>();
@@ -64,8 +68,19 @@ public final class BackgroundWorkflows {
         return submissions.size();
     }
 
-    public boolean occupiesHost(int host) {
-        return occupiedHosts.contains(host);
+    /** Starts workflows one by one, and returns whether each host holds one, or none will. A queued one gets {@code timeout}. */
+    public boolean occupyEveryHost(Duration timeout) {
+        if (hasQueuedSteps()) {
+            return isSaturated(timeout);
+        }
+        int[] freeHosts = IntStream.range(0, cell.getHostCount())
+                .filter(host -> !occupiedHosts.contains(host))
+                .toArray();
+        if (freeHosts.length == 0 || getWorkflowCount() >= MAX_WORKFLOWS_PER_HOST * cell.getHostCount()) {
+            return true;
+        }
+        submitWorkflow(freeHosts[0]);
+        return false;
     }
 
     public boolean isHoldingGates() {
