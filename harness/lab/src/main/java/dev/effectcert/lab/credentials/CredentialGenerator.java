@@ -103,7 +103,13 @@ public final class CredentialGenerator {
                     ? ClientConfig.loadFile(file).token()
                     : Credentials.generateRandom().token();
             writeJson(file, new ClientConfig(config.listApiUrls(), token, authorityPem));
-            teamsByDigest.put(CredentialFiles.digestToken(token), team);
+            String otherTeam = teamsByDigest.put(CredentialFiles.digestToken(token), team);
+            new FieldChecks(files.lab().path().toString())
+                    .require(
+                            otherTeam == null,
+                            "credentialsDirectory",
+                            file + " has the same token as the client file of " + otherTeam
+                                    + ". The valid tokens are unchanged. Restore the right file, or delete it to generate a new token");
         }
         retireClientFiles(files, teamsByDigest.values());
         writeJson(files.getFile(CredentialFiles.TOKEN_DIGESTS), new CredentialFiles.TokenDigests(teamsByDigest));

@@ -89,6 +89,22 @@ class CredentialGeneratorTest {
     }
 
     @Test
+    void shouldRefuseOneTokenForTwoTeams() throws IOException {
+        LabFile labWithTeams = LabFile.loadFile(Files.writeString(
+                directory.resolve("with-teams.yaml"), Files.readString(lab.path()) + "teams: [red, blue]\n"));
+        CredentialFiles files = new CredentialFiles(labWithTeams);
+        CredentialGenerator.generateCredentials(labWithTeams);
+        Files.writeString(files.getClientFile("blue"), Files.readString(files.getClientFile("red")));
+
+        assertThatThrownBy(() -> CredentialGenerator.generateCredentials(labWithTeams))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("blue.yaml has the same token as the client file of red");
+        assertThat(files.findTeam(
+                        ClientConfig.loadFile(files.getClientFile("red")).token()))
+                .hasValue("red");
+    }
+
+    @Test
     void shouldReplaceOnlyTheDeletedKeyPair() throws IOException {
         deleteFiles("nodes/a0.crt nodes/a0.key");
         Map<String, String> expectedContents = readFiles();
