@@ -63,6 +63,7 @@ import static dev.effectcert.verdict.Requirement.RACE_PROVEN;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static dev.effectcert.verdict.Requirement.STABLE_IDENTITY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamId;
@@ -109,6 +110,20 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ReasonTest {
     private final History history = History.create(Guarantee.EFFECTIVELY_ONCE);
     private final int stepCount = history.plan.getStepCount();
+
+    @Test
+    void knownIssueCancellationVoidsAnUnjustifiedRepeat() {
+        assertThat(repeatLoadStep(20).judgeRun().outcome()).isEqualTo(Outcome.FAIL);
+
+        Outcome outcome = repeatLoadStep(20)
+                .addEvents(SEAL_MS - 1, 0, new HarnessFailed("the run was cancelled"))
+                .judgeRun()
+                .outcome();
+
+        assertThatThrownBy(() -> assertThat(outcome).isEqualTo(Outcome.FAIL))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(Outcome.RUNNER_BLOCKED.toString());
+    }
 
     @ParameterizedTest
     @EnumSource(
