@@ -137,6 +137,7 @@ and `shouldAttributeAnSqlClaimToTheConnectionThatHoldsALock`.
 **Cost.** Under connection ownership, the proxy scans the host's data for ids, and computes the shapes of each connection's first 65 requests.
 
 **Open.** A short or binary id, or a lock inside a function, shows nothing, so both `knownIssue` tests above remain. A worker's id that only a stream's first request introduces is taken for a session's, until that stream is reopened.
+A tester's correct engine, whose lock is in a function beside an unrelated advisory lock, passed before and is now blocked (`knownIssueUnrelatedAdvisoryLockHidesALockInAFunction`).
 If an error ends a connection behind a held reply, the host receives that error, and it counts as a reset whatever the connection held.
 
 ## One hold as two losses, when the service closes

@@ -595,23 +595,23 @@ class ExperimentLossesTest {
     /** The effect is sent at 10 ms, and the service crashed 5 s earlier. */
     @ParameterizedTest
     @CsvSource({
-        "20, -4990, AVOIDABLE_REPEAT",
+        "20, -4990, UNDETERMINED_REPEAT",
         "20, -3000, UNJUSTIFIED_REPEAT",
         "1500, -4990, UNDETERMINED_REPEAT",
         "5, -4990, UNJUSTIFIED_REPEAT"
     })
-    void shouldExplainARepeatByACompletionWriteOnAClosedConnection(long writeMs, long closeMs, Reason expected) {
+    void shouldDoubtARepeatAfterAWriteOnAClosedConnection(long writeMs, long closeMs, Reason expected) {
         writeAfterClose(scriptRepeat(2100).crashServices(-5000, -4000), writeMs, closeMs)
                 .assertRepeat(expected);
     }
 
     @Test
-    void shouldExplainOneRepeatByEachWriteOnAClosedConnection() {
+    void shouldDoubtOneRepeatForEachWriteOnAClosedConnection() {
         StepScript script = scriptRepeat(2100)
                 .addEvent(-5000, new ConnectionsReset(A, 2, 0))
                 .sendEffect(A, "third", 25);
         writeAfterClose(script, 20, -5000).assertRepeat(UNJUSTIFIED_REPEAT);
-        writeAfterClose(script, 30, -5000).assertRepeat(AVOIDABLE_REPEAT);
+        writeAfterClose(script, 30, -5000).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     /** The driver saw the close, and fails the write without sending it. An engine that omits the write leaves the same records. */
@@ -626,6 +626,18 @@ class ExperimentLossesTest {
         assertThatThrownBy(() -> assertThat(reason).isIn(AVOIDABLE_REPEAT, UNDETERMINED_REPEAT))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("UNJUSTIFIED_REPEAT");
+    }
+
+    /** An engine that runs a committed step again when a later notification fails leaves the same records. */
+    @Test
+    void knownIssueCompletionWriteOnAClosedConnectionBlocksACorrectEngine() {
+        Reason reason = writeAfterClose(scriptRepeat(2100).crashServices(-5000, -4000), 20, -4990)
+                .getRepeat()
+                .reason();
+
+        assertThatThrownBy(() -> assertThat(reason).isEqualTo(AVOIDABLE_REPEAT))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("UNDETERMINED_REPEAT");
     }
 
     private static StepScript writeAfterClose(StepScript script, long writeMs, long closeMs) {

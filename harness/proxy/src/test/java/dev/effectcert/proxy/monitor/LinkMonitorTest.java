@@ -396,6 +396,21 @@ class LinkMonitorTest {
                 .containsExactly(new Traffic("", 0, 9_000_000_000L, false, List.of(), null, false, 8_000_000_000L));
     }
 
+    /** A pooled connection that claims through a function, for a host's session, has the same traffic. */
+    @Test
+    void knownIssueUnrelatedAdvisoryLockHidesALockInAFunction() {
+        openPostgres().sendQuery("SELECT pg_advisory_lock(7)", 'I');
+        openPostgres()
+                .sendQuery("SELECT claim('" + WorkflowIds.formatId(1) + "')", 'I')
+                .sendData(1499, false, "E\0\0\0\5\0")
+                .closeConnection(1500, CloseCause.SERVER);
+        List<Integer> workflows = listClosedWorkflows().getFirst();
+
+        assertThatThrownBy(() -> assertThat(workflows).containsExactly(1))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("[]");
+    }
+
     /** Lists the workflows of each close, by either side. */
     private List<List<Integer>> listEndedWorkflows() {
         return recorder.events.stream()

@@ -26,7 +26,7 @@ final class ClosureClassifier {
      *
      * @param minStartNs it concerns no execution that began earlier
      * @param provesLoss tests the index of a workflow. For the other workflows the close leaves doubt
-     * @param hold the hold or the fault that the connection did not survive. All of its closures are one loss
+     * @param hold the hold that the connection did not survive. All of its closures are one loss
      */
     record Closure(Recorded<?> record, long minStartNs, IntPredicate provesLoss, Optional<Disturbance> hold) {
         Closure(Recorded<?> record, long minStartNs, IntPredicate provesLoss) {
@@ -55,9 +55,6 @@ final class ClosureClassifier {
 
         /** A host's close of its last connection concerns every execution, and counts only through its hold. */
         Kind getFactKind() {
-            if (isWriteAfterClose()) {
-                return Kind.STALE_LINK;
-            }
             return record.event() instanceof ConnectionClosedByHost && minStartNs == -TimeRange.INFINITY_NS
                     ? Kind.CLOSED_HOLD
                     : Kind.CLOSED_LINK;
@@ -140,15 +137,13 @@ final class ClosureClassifier {
     private Optional<Closure> classifyWriteAfterClose(Recorded<ConnectionClosed> record, long closeNs) {
         TimeRange close =
                 new TimeRange(closeNs - plan.getStallThreshold().toNanos() / Disturbance.RECORD_DELAY_DIVISOR, closeNs);
-        Optional<Disturbance> fault = disturbances
+        return disturbances
                 .streamForHost(record.event().sender().host(), record.getAgent())
                 .filter(cause -> cause.kind() == Kind.SERVICE_OUTAGE || cause.kind() == Kind.BROKEN_LINK)
                 .filter(cause ->
                         cause.period().overlapsRange(clocks.convertRange(close, record.getAgent(), cause.agent())))
-                .findFirst();
-        // Under connection ownership the close itself can be the loss, which the write must not count again.
-        Optional<Disturbance> sharedCause = fault.filter(_ -> plan.getManifest().hasConnectionOwnership());
-        return fault.map(_ -> new Closure(record, -TimeRange.INFINITY_NS, _ -> true, sharedCause));
+                .findFirst()
+                .map(_ -> new Closure(record, -TimeRange.INFINITY_NS, _ -> false));
     }
 
     /** A connection that was opened in a hold can have owned a new execution. */

@@ -39,7 +39,6 @@ public record Disturbance(
         BROKEN_LINK("a connection that the harness reset"),
         CLOSED_LINK("a connection that a service or a peer closed"),
         CLOSED_HOLD("a connection that was closed while the harness held its traffic"),
-        STALE_LINK("a write to a connection that a fault had closed"),
         /** The engine has peer links and no service, so its hosts keep their state on each other. */
         PEER_EXIT("the exit of a peer"),
         PAUSE("a pause of %s"),
@@ -77,7 +76,7 @@ public record Disturbance(
         STATUS_DELAY("%s of slow status requests"),
         UNFRAMED_CLOSED_LINK("a connection of an unknown protocol that a service or a peer closed"),
         UNATTRIBUTED_CLOSED_LINK("a closed connection that is not known to have held the step"),
-        /** Under connection ownership, that fault may have counted as a loss already. */
+        /** It can be the completion write, or a notification that follows it. */
         UNATTRIBUTED_STALE_LINK("a write to a connection that a fault had closed"),
         /** The engine has a service too, which may hold all of its state. */
         PEER_EXIT_BESIDE_SERVICE("the exit of a peer"),

@@ -20,7 +20,7 @@ final class BrokenLinkRule implements LossRule {
                     UNATTRIBUTED_CLOSED_LINK,
                     PEER_EXIT_BESIDE_SERVICE ->
                 streamBreak(handover, cause, cause.getEndNs(), findRerunNs(handover, cause));
-            case STALE_LINK, UNATTRIBUTED_STALE_LINK ->
+            case UNATTRIBUTED_STALE_LINK ->
                 streamBreak(handover, cause, cause.getEndNs(), findRerunNs(handover, cause))
                         .filter(_ -> canEndExecution(handover, cause));
             case SERVICE_OUTAGE -> streamOutageLosses(handover, cause);
@@ -28,15 +28,10 @@ final class BrokenLinkRule implements LossRule {
         });
     }
 
-    /** An execution that began after a failed {@code write} has survived it. Only a completion write proves a loss. */
+    /** An execution that began after a failed {@code write} has survived it. */
     private static boolean canEndExecution(Handover handover, Disturbance write) {
         Ownership owner = handover.owner();
-        if (owner.attemptTimesNs().isEmpty() || owner.isInferred()) {
-            return !handover.needsProof();
-        }
-        return handover.needsProof()
-                ? handover.findCommitPeriod().containsTime(write.getEndNs())
-                : owner.startNs() <= write.getEndNs();
+        return owner.attemptTimesNs().isEmpty() || owner.isInferred() || owner.startNs() <= write.getEndNs();
     }
 
     private static Stream<Loss> streamOutageLosses(Handover handover, Disturbance outage) {
