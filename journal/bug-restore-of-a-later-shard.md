@@ -36,3 +36,8 @@ An independent test of the operator's tools found that `fetch` then delivered no
 | A run was listed as lost although it downloads | Its sizes named a stream that its archive holds, as those of an older version's run do for a defective export | The archive is read before a run is first listed | `EvidenceMonitorTest` |
 
 A failure of the archive or of the coordinator's disk no longer gives 410 for such a run, since a purge relies on that status. A purge deletes the run's surviving streams too, of which no copy can be fetched.
+
+## Purged streams return (open)
+
+An independent test of the operator's tools restored a later shard after a purge. The run's streams were back on its disks, since the record of their deletion was only there, and `lab recover` listed nothing.
+No fix was tried. The test is `LabRollbackTest.knownIssueRestoreOfTheSecondShardBringsPurgedStreamsBack`.

@@ -22,5 +22,6 @@ Any other unfinished attempt is an interruption, and 20 of those in a row are al
 
 Half of the heap was no sign of a crash: such a judgment fits, and three kills still blocked its run. The shortage is now recorded at the limit where `HeapLimitedEvidence` would end the judgment anyway, 85% live after a
 collection, or when the machine has below 512 MiB left. The test is `MemoryMonitorTest.shouldReportAFullHeapButNotGarbageOrWorkThatFits`.
+With real coordinators of 32 MiB that were killed in each judgment, a correct engine was `runner_blocked` before, and now passes after four kills.
 
 **Cost.** A crash that comes before its record, such as one allocation of over 15% of the heap, can end 20 coordinators instead of 3. That costs the lab time, where the earlier threshold cost a run its outcome.

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -377,6 +378,36 @@ class LabRollbackTest {
             Verdict verdict = Verdict.decodeJson(
                     Files.readAllBytes(lab.fetchVerifiedResults(runId).resolve("verdict.json")));
             assertThat(verdict.counts().effects()).isPositive();
+        }
+    }
+
+    /** The record of the deletion was only on the restored disks, and nothing repeats a purge that the registry still has. */
+    @Test
+    void knownIssueRestoreOfTheSecondShardBringsPurgedStreamsBack() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            lab.addSecondShard();
+            lab.startNodes();
+            for (String witness : LabFixture.SECOND_SHARD) {
+                lab.startNode(witness);
+            }
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "services");
+            lab.client.cancelRun(runId);
+            lab.awaitRun(runId);
+            backUpShard(lab, LabFixture.SECOND_SHARD);
+            CommandProcess.runCommand(directory, PURGE + lab.fetchVerifiedResults(runId), 0);
+
+            restoreShard(lab, LabFixture.SECOND_SHARD);
+            LabFixture.SECOND_SHARD.forEach(lab::awaitRecovery);
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml --accept-loss", 0);
+
+            try (Stream<Path> files = Files.walk(directory.resolve("witness-3/evidence"))) {
+                List<Path> streams = files.filter(file -> file.toString().endsWith(".stream"))
+                        .toList();
+                assertThatThrownBy(() -> assertThat(streams).isEmpty())
+                        .isInstanceOf(AssertionError.class)
+                        .hasMessageContaining(runId);
+            }
         }
     }
 
