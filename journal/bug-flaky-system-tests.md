@@ -62,4 +62,17 @@ of the system tests. On 3 cores, with 9 busy loops in sessions of their own and 
 
 **Rejected.** A session for each test JVM: beside 12 busy loops the case still took 41 s. Longer timeouts would change the tests' limits.
 
-**Cost.** CI takes longer by the unit suite's time, which was 15 minutes while it was starved.
+**Result.** In the next CI run that case took 5.6 s, and the case of J29 took 27 s instead of 172 s.
+
+**Cost.** The system tests start about 7 minutes later.
+
+## The slow restart again (J58, open)
+
+**Found by** CI, beside other load. In `LabCoordinatorFaultTest`, 138 s passed between a standby's takeover and the test's restart of the killed coordinator. The run passed meanwhile, so the test never saw
+its stage `races`. An exited process is no longer listed, so the cause above does not explain this one.
+
+| Guess | Check |
+|---|---|
+| The waiting thread ran other tests | Neither `Process.onExit` nor `sendAsync` did so in a pool of one thread |
+| The test's JVM was starved | Unlikely: all its test threads together waited 195 s for a processor in 25 minutes |
+| The request to the standby, or the deletion of the old disk | Not checked |
