@@ -37,9 +37,6 @@ final class Connection {
     /** Whether nothing but the server's end of file, without an error, has begun to close the connection. */
     private boolean isOnlyServerFinished;
 
-    private boolean hasServerEnded;
-    private boolean resetsClientOnData;
-
     Connection(Policy policy, Framer framer, ConnectionObserver observer) {
         this.observer = observer;
         this.policy = policy;
@@ -78,23 +75,6 @@ final class Connection {
         requests.resetSource();
         replies.resetSource();
         flushUnlessHeld();
-    }
-
-    /**
-     * Like {@link #resetSockets}, but an idle client gets end of file, and the reset only when it writes. After a reset its
-     * kernel would refuse that write, and the failed request would have no record.
-     */
-    void breakConnection() {
-        if (isOpen && framer.isIdle() && requests.isIdle() && replies.isIdle()) {
-            reportClose(CloseCause.FAULT);
-            resetsClientOnData = true;
-            requests.discardData();
-            replies.discardData();
-            replies.shutdownDestination();
-            replies.resetSource();
-        } else if (!resetsClientOnData && !(hasServerEnded && requests.isIdle() && replies.isIdle())) {
-            resetSockets();
-        }
     }
 
     /** Returns false once either end has begun to close. */
@@ -172,7 +152,6 @@ final class Connection {
             CloseCause cause = findCloseCause();
             boolean isError = isClosed || (cause == CloseCause.SERVER && framer.isCloseRequestedByServer());
             boolean isFirstEnd = isOpen;
-            hasServerEnded |= !fromClient;
             reportClose(cause);
             isOnlyServerFinished = isFirstEnd && !fromClient && !isError;
             // A client that has only shut down its output may still wait for a reply.
@@ -201,10 +180,6 @@ final class Connection {
         @Override
         public boolean acceptData(ByteBuf data) {
             observer.onData(fromClient, data);
-            if (resetsClientOnData && fromClient) {
-                requests.resetSource();
-                return false;
-            }
             return fromClient ? filterRequest(data) : filterReply(data);
         }
     }

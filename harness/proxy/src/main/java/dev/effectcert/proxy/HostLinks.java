@@ -67,13 +67,13 @@ public final class HostLinks {
                 eventLoop.scheduleAtFixedRate(task, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS));
     }
 
-    /** Breaks every connection, discards what they hold, and returns how many were open. */
+    /** Resets both ends of every connection, discards what they hold, and returns how many were open. */
     public CompletableFuture<Integer> resetConnections() {
         return CompletableFuture.supplyAsync(
                 () -> {
                     int openCount = (int)
                             connections.stream().filter(Connection::isOpen).count();
-                    List.copyOf(connections).forEach(Connection::breakConnection);
+                    List.copyOf(connections).forEach(Connection::resetSockets);
                     return openCount;
                 },
                 eventLoop);

@@ -39,7 +39,6 @@ final class Pipe {
     private boolean resetPending;
     private boolean finishPending;
     private boolean discardsData;
-    private boolean suppressesReset;
 
     Pipe(Owner owner) {
         this.owner = owner;
@@ -92,7 +91,7 @@ final class Pipe {
 
     void onSourceClosed(boolean aborted) {
         endInput(/* isClosed= */ true);
-        resetPending = aborted && !suppressesReset;
+        resetPending = aborted;
         finishPending = true;
         flushUnlessHeld();
     }
@@ -153,21 +152,6 @@ final class Pipe {
         if (queue != null) {
             queue.discardSegments();
         }
-    }
-
-    boolean isIdle() {
-        return source != null
-                && destination != null
-                && heldData == null
-                && !endOfFilePending
-                && !discardsData
-                && countQueuedBytes() == 0;
-    }
-
-    /** Sends end of file at once, instead of the reset that will follow from the source. */
-    void shutdownDestination() {
-        suppressesReset = true;
-        Objects.requireNonNull(destination).shutdownOutput();
     }
 
     void resetSource() {

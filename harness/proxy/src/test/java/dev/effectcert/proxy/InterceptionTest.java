@@ -12,7 +12,6 @@ import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import dev.effectcert.proxy.message.Protocol;
 import dev.effectcert.proxy.message.ReleasedMessage;
 import dev.effectcert.transport.VertxRuntime;
-import io.netty.buffer.ByteBuf;
 import io.netty.util.NetUtil;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -48,7 +47,6 @@ class InterceptionTest {
     private final Interception interception = cell.getInterception();
     private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
     private final BlockingQueue<ConnectionObserver.CloseCause> closeCauses = new LinkedBlockingQueue<>();
-    private final BlockingQueue<String> clientData = new LinkedBlockingQueue<>();
     private ServerSocket listener;
     private Socket client;
     private Socket server;
@@ -61,13 +59,6 @@ class InterceptionTest {
             @Override
             public void onClosed(CloseCause cause) {
                 closeCauses.add(cause);
-            }
-
-            @Override
-            public void onData(boolean fromClient, ByteBuf data) {
-                if (fromClient) {
-                    clientData.add(data.toString(StandardCharsets.US_ASCII));
-                }
             }
         });
         client = LinkFixture.connectLink(links, LinkFixture.SERVICE_PORT);
@@ -155,23 +146,6 @@ class InterceptionTest {
         assertThat(interception.releaseAllMessages().join()).containsExactly(new ReleasedMessage(held, 0, false));
         expectReset();
         assertThat(links.resetConnections().join()).isZero();
-    }
-
-    @Test
-    void shouldObserveTheNextWriteToAnIdleConnectionThatWasReset() throws Exception {
-        writeText(client, RENEW);
-        expectText(server, RENEW);
-        writeText(server, ":1\r\n");
-        expectText(client, ":1\r\n");
-        clientData.clear();
-
-        assertThat(links.resetConnections().join()).isOne();
-        assertThatThrownBy(server.getInputStream()::read).isInstanceOf(SocketException.class);
-        assertThat(client.getInputStream().read()).isEqualTo(-1);
-        assertThat(links.resetConnections().join()).isZero();
-        writeText(client, CLAIM);
-
-        assertThat(clientData.take()).isEqualTo(CLAIM);
     }
 
     @Test

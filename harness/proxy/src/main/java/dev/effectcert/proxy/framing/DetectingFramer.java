@@ -90,13 +90,8 @@ public final class DetectingFramer implements Framer {
     }
 
     @Override
-    public boolean isIdle() {
-        return pending.getOldest() == null;
-    }
-
-    @Override
     public boolean isCloseAnnounced() {
-        return isIdle() && framer.isCloseAnnounced();
+        return pending.getOldest() == null && framer.isCloseAnnounced();
     }
 
     @Override

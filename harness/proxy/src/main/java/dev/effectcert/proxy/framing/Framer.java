@@ -24,11 +24,6 @@ public interface Framer {
         return true;
     }
 
-    /** Returns whether it is known that no request is unanswered. */
-    default boolean isIdle() {
-        return false;
-    }
-
     /** Returns whether the protocol has announced an orderly close, and no request is unanswered. */
     default boolean isCloseAnnounced() {
         return false;
