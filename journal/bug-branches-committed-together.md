@@ -10,4 +10,4 @@
 
 **Test.** `JudgeTest.shouldJudgeBranchesThatSendTogetherByTheirGateEntries`. Its second case, in which the branches run one after the other, is still blocked.
 
-**Cost.** None.
+**Open.** An engine that runs the later branch first, and only then the earlier one, also meets the requirement, since the two need not overlap. A tester showed that in one run. It has no test.

@@ -46,5 +46,10 @@ That engine is now blocked (`PauseBudgetTest`). One unknown connection also caus
 No count of the kernel can replace the sampling. In a trial with 20 reset connections, the listener's `TCP_INFO` did not change, and the namespace's `PassiveOpens` rose by 639.
 In a sandbox that count still includes the cells and each process's connections to itself, so a difference from the proxy's count would block correct engines.
 
+## The length of a pause
+
+A tester saw one pause stop a correct engine's store for 30 to 78 s, with 40 or 60 hosts on saturated cores, because each host cost a scan of `/proc`. A pause now searches the hosts in a random order, and starts no further one after 250 ms
+(`BypassMonitorTest`). Its length no longer grows with the hosts, but it still includes a few scans, and it is not recorded as the lab's noise.
+
 **Open.** Connections that all end with a reset are found only by chance: in one of two runs, so their test case was withdrawn. Also a short connection that is too rare to fall into a pause. If it ends with a reset it leaves no trace at all (`SocketTableTest.knownIssueRareShortConnectionIsNotFound`).
 Where `pidfd_getfd` is denied, which also rules out the sandbox, Unix sockets are not seen.

@@ -8,11 +8,15 @@ import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Finds a host whose direct connections to a service are short. The kernel lists each closed connection, but not its owner,
@@ -26,6 +30,8 @@ public final class BypassMonitor {
     private static final int IDLE_TIME_PER_POLL_TIME = 9;
 
     private static final Duration PAUSE_DURATION = Duration.ofMillis(10);
+    /** Searching every host of a large deployment would outlast its leases, so a pause covers a random sample. */
+    private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(250);
 
     private final Deployment deployment;
     private final LinkProxy proxy;
@@ -133,13 +139,31 @@ public final class BypassMonitor {
         try {
             readyServices.forEach(Incarnation::pauseProcess);
             Waits.sleepFor(PAUSE_DURATION);
-            // Reading the table of all sockets would prolong the pause, and so use up the few that the limit allows.
-            boolean mayBeConnected = deployment.getHosts().stream()
-                    .anyMatch(host ->
-                            peerPorts.mayBeConnected(host.getIncarnation().listProcessDirectories(), serverPorts));
-            return mayBeConnected ? deployment.findProxyBypass() : unixBypasses.findBypass(deployment.getHosts());
+            return searchSample(deployment.getHosts(), SEARCH_TIMEOUT, this::findBypassOfHost);
         } finally {
             readyServices.forEach(Incarnation::resumeProcess);
         }
+    }
+
+    /** Searches {@code hosts} in a random order. After {@code timeout}, it starts no further one. */
+    static <H> Optional<String> searchSample(
+            Collection<H> hosts, Duration timeout, Function<H, Optional<String>> search) {
+        List<H> shuffledHosts = new ArrayList<>(hosts);
+        Collections.shuffle(shuffledHosts);
+        Deadline deadline = Deadline.fromTimeout(timeout);
+        for (H host : shuffledHosts) {
+            Optional<String> bypass = search.apply(host);
+            if (bypass.isPresent() || deadline.hasPassed()) {
+                return bypass;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Reading the table of all sockets would prolong the pause, and so use up the few that the limit allows. */
+    private Optional<String> findBypassOfHost(Host host) {
+        return peerPorts.mayBeConnected(host.getIncarnation().listProcessDirectories(), serverPorts)
+                ? ProxyBypasses.findBypass(List.of(host), deployment.getServices())
+                : unixBypasses.findBypass(List.of(host));
     }
 }
