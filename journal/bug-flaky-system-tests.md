@@ -66,10 +66,10 @@ of the system tests. On 3 cores, with 9 busy loops in sessions of their own and 
 
 **Cost.** The system tests start about 7 minutes later.
 
-## The slow restart again (J58, open)
+## The slow restart again (J58)
 
 **Found by** CI, beside other load. In `LabCoordinatorFaultTest`, 138 s passed between a standby's takeover and the test's restart of the killed coordinator. The run passed meanwhile, so the test never saw
-its stage `races`. An exited process is no longer listed, so the cause above does not explain this one.
+its stage `races`. An exited process is no longer listed, so the cause above does not explain this one. [A reused pid](bug-reused-pids.md) does.
 
 | Guess | Check |
 |---|---|

@@ -88,7 +88,7 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | J54, J56 | Fixed | See the journal | [daemon-metadata-address](bug-daemon-metadata-address.md), [daemon-outlives-run](bug-daemon-outlives-run.md) |
 | J55 | Fixed | `LabPageTest` | [credential-files-uploaded](bug-credential-files-uploaded.md) |
 | D50 | Open, and no fix was tried. It does not cross teams | `knownIssueCellReadsTheFilesOfAnotherCell` | [build-exhausts-agent](bug-build-exhausts-agent.md) |
-| J57, J58, J59 | J57 is gone, by reading. The cause of J58 was measured and removed. J59 was not reproduced |  | [flaky-system-tests](bug-flaky-system-tests.md) |
+| J57, J58, J59 | J57 is gone, by reading. Two causes of J58 were measured and removed; the second is [a reused pid](bug-reused-pids.md). J59 was not reproduced |  | [flaky-system-tests](bug-flaky-system-tests.md) |
 | D18 | Fixed for a process that never named the workflow; the rest is inherent | See the journal | [outbox-credits-any-crash](bug-outbox-credits-any-crash.md) |
 | D19, D20, D35, D46, D52 | Deliberate limits that the promises state, by reading |  |  |
 | D26 | Not reproduced in one starved run, and not ruled out |  | [starved-run-blocked](bug-starved-run-blocked.md) |

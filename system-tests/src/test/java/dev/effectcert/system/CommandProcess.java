@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ final class CommandProcess implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     private final Process process;
+    private final CompletableFuture<Process> exit;
     private final Path stdout;
     private final Path stderr;
 
@@ -39,6 +41,8 @@ final class CommandProcess implements AutoCloseable {
                 .redirectOutput(stdout.toFile())
                 .redirectError(stderr.toFile())
                 .start();
+        // If it is first called after the exit, onExit waits for whichever process or thread has reused the pid.
+        exit = process.onExit();
     }
 
     /** Starts the launcher with the space-separated {@code arguments}. */
@@ -132,7 +136,8 @@ final class CommandProcess implements AutoCloseable {
     @Override
     public void close() {
         List<ProcessHandle> descendants = listDescendants();
-        process.destroyForcibly().onExit().join();
+        process.destroyForcibly();
+        exit.join();
         awaitTermination(descendants);
     }
 
