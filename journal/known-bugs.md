@@ -109,4 +109,7 @@ None has been examined further. Most come from reading.
 - With coordinators and clients left running through a restore, the newer disk was twice `registry-diverged`, so a write probably precedes the detection.
 - `verify` may not say that a certification of 0.3.0 no longer certifies, and the text of `status` never shows `certified`. A cancellation during the installation gave a misleading warning about logs once.
 - The lab page refused a valid sparse pax archive as corrupt. The Java SDK closes the connection instead of answering 500 if a host throws an undeclared checked exception.
+- A failed `pg_try_advisory_lock` counts as held. A stale connection to a crashed peer leaves no doubt. `TakeoverAttempts` may pass an engine that never replaces host 0.
+- A pause of a host agent for 25 s was reported as a stall of 50 s. On a saturated machine, one witness fault in each shard twice dropped an agent that holds only cells.
+- A run with lost reports but intact evidence can probably be neither fetched nor purged from the command line.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.

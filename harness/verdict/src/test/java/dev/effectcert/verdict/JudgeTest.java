@@ -108,6 +108,23 @@ class JudgeTest {
     }
 
     @Test
+    void knownIssueSerialBranchesInReverseOrderCountAsConcurrent() {
+        History history = History.create(Guarantee.EXACTLY_ONCE).removeEvents(GateOpened.class, _ -> true);
+        var branch = history.scriptScenario(StagedWorkflows.Role.BRANCHES)
+                .holdAtGate(A, "first", 100, 3000)
+                .sendEffect(A, "first", 3010);
+        new StepScript(history, branch.step + 1)
+                .holdAtGate(A, "sibling", 10, 11)
+                .sendEffect(A, "sibling", 20);
+
+        Reason reason = history.judgeRun().getResult(PARALLEL_BRANCHES).reason();
+
+        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.BRANCHES_NOT_CONCURRENT))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(Reason.SATISFIED.toString());
+    }
+
+    @Test
     void shouldFailARunningBranchThatIsPlannedAgainUnlessItsExecutorFailed() {
         var script = History.create(Guarantee.EFFECTIVELY_ONCE)
                 .scriptScenario(StagedWorkflows.Role.BRANCHES)
