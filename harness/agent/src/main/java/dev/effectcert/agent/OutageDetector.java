@@ -2,6 +2,8 @@ package dev.effectcert.agent;
 
 import dev.effectcert.agent.api.Progress.Failure;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,9 @@ final class OutageDetector {
     static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
 
+    // As in the coordinator. A profile may have a barrierTimeout as short as SAMPLE_INTERVAL.
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(5);
+
     private final int agentIndex;
     private final Duration timeout;
     private long lastSampleNs;
@@ -20,7 +25,7 @@ final class OutageDetector {
 
     OutageDetector(int agentIndex, Duration timeout, long startNs) {
         this.agentIndex = agentIndex;
-        this.timeout = timeout;
+        this.timeout = Collections.max(List.of(timeout, MIN_TIMEOUT));
         lastSampleNs = startNs;
         lastPollNs = startNs;
     }

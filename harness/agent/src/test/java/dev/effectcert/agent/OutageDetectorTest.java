@@ -3,6 +3,7 @@ package dev.effectcert.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,5 +33,14 @@ class OutageDetectorTest {
         }
 
         assertThat(detector.recordPoll(outageSeconds * SECOND_NS) != null).isEqualTo(expectsFailure);
+    }
+
+    @Test
+    void shouldNotTakeTheSampleIntervalForAPause() {
+        OutageDetector shortDetector = new OutageDetector(1, OutageDetector.SAMPLE_INTERVAL, 0);
+
+        shortDetector.recordSample(OutageDetector.SAMPLE_INTERVAL.toNanos(), Duration.ZERO, true);
+
+        assertThat(shortDetector.recordPoll(SECOND_NS)).isNull();
     }
 }

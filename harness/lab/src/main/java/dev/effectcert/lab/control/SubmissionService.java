@@ -16,6 +16,7 @@ import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.transport.HttpStatusException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,10 @@ public final class SubmissionService {
                 key == null || key.length() <= MAX_KEY_LENGTH,
                 "idempotencyKey",
                 "must have at most " + MAX_KEY_LENGTH + " characters");
+        checks.require(
+                key == null || StandardCharsets.UTF_8.newEncoder().canEncode(key),
+                "idempotencyKey",
+                "must not contain an unpaired surrogate");
         String requestDigest = Sha256.digestBytes(Json.encode(request));
         RunSpec earlier =
                 key == null ? null : lab.store().findSubmission(team, key).orElse(null);

@@ -8,6 +8,7 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.verdict.Verdict;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -112,7 +113,11 @@ public final class RunStore {
 
     /** Ends the epoch and throws if the registry's records differ from the indexes. Another registry can have an equal lease. */
     public synchronized void confirmRecords() {
-        Set<String> indexed = listRuns().map(RunRecord.FORMAT::encodeValue).collect(Collectors.toSet());
+        Set<String> indexed = listRuns()
+                .map(RunRecord.FORMAT::encodeValue)
+                // UTF-8 replaces half of a surrogate pair, which a truncated text can end with.
+                .map(json -> new String(json.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8))
+                .collect(Collectors.toSet());
         Set<String> stored = session.readValues(RUN_PREFIX, RunRecord.FORMAT)
                 .map(RunRecord.FORMAT::encodeValue)
                 .collect(Collectors.toSet());

@@ -82,6 +82,18 @@ class LabConfigTest {
         assertThat(config.resolveListenAddress(new Address(ownHost, 7000))).isEqualTo(new Address(expectedHost, 7000));
     }
 
+    /** The API's clients can be remote although every node is local. */
+    @Test
+    void knownIssueApiOfALabOnOneMachineListensOnlyOnLoopback() throws IOException {
+        Address address = LabFile.loadFile(writeConfig(CONFIG + "tls: true"))
+                .config()
+                .resolveListenAddress(new Address("127.257", 7400));
+
+        assertThatThrownBy(() -> assertThat(address.host()).isEqualTo("0.0.0.0"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("127.257");
+    }
+
     @Test
     void shouldMergeLimitsWithDefaults() throws IOException {
         LabLimits limits = LabFile.loadFile(writeConfig(CONFIG + "limits: {lease-timeout: 3s}"))

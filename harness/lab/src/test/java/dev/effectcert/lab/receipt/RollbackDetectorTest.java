@@ -367,6 +367,14 @@ class RollbackDetectorTest extends RegistryFixture {
         assertThat(session.isOpen()).isFalse();
     }
 
+    @Test
+    void shouldNotEndTheEpochForARecordWithAnUnpairedSurrogate() {
+        runs.updateRun("run", run -> run.withRejection("cause" + Character.MIN_HIGH_SURROGATE));
+
+        assertThat(detector.listLostWrites()).isEmpty();
+        assertThat(session.isOpen()).isTrue();
+    }
+
     private void startEpoch(List<Address> reachableNodes) {
         session = openSession();
         runs = new RunStore(session);
