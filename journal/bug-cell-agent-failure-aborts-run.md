@@ -49,3 +49,5 @@ A run that would be `blocked` is still `runner_blocked` and rerun, rightly: the 
 
 The agent now remembers a pause of `barrierTimeout`, or such an outage of the witness while no coordinator polls, and reports it at each poll (`OutageDetector`). It records no failure, which would deny a pass if the seal were committed before the drop.
 The quiet phase is exempt, since no experiment runs in it. The tests are `OutageDetectorTest` and `CellAgentFaultTest.shouldDropAgentThatWasPausedBetweenTwoCoordinators`.
+
+An independent test showed that `OutageDetector` took its own sleep for a pause under `barrierTimeout: 100ms`, and dropped a healthy agent. It now has a minimum: `OutageDetectorTest`. The real case was not run again.

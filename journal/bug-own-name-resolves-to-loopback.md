@@ -12,3 +12,5 @@ Always listening on every interface was rejected: it would expose a lab that nam
 **Test.** `LabConfigTest.shouldListenOnEveryInterfaceOnlyIfOwnNameIsLoopbackAndAPeerIsRemote`.
 
 **Cost.** Such a node looks up other nodes' names when it starts.
+
+**Open.** An independent test showed that the API of a lab on one machine still listens on loopback, since no node is remote. `LabConfigTest.knownIssue*` shows it.
