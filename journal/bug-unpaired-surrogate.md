@@ -6,6 +6,6 @@
 
 **Cause.** UTF-8 cannot store half a surrogate pair, so the coordinator's record differed from the registry's.
 
-**Fix.** Such a key is refused, and the coordinator indexes a record as it was stored.
+**Fix.** Such a key is refused, and the coordinator compares its records as UTF-8 stores them.
 
 **Tests.** `SubmissionServiceTest` and `RollbackDetectorTest`. The real case was not run again.
