@@ -20,6 +20,8 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.IdleConnectionLost;
+import dev.effectcert.evidence.event.HostEvent.LostConnectionDiscarded;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
@@ -149,6 +151,7 @@ final class QuietTracker {
             // So is a host that hangs.
             case HostStalled stall -> stall.durationNs() > canaryLapseNs && !jumpedCells.contains(cell);
             case ServiceDelayed _, StatusDelayed _, ConnectionClosed _, ConnectionClosedByHost _ -> false;
+            case IdleConnectionLost _, LostConnectionDiscarded _ -> false;
             case InvalidRequest _, AttemptRefused _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ ->
                 true;
             default -> false;

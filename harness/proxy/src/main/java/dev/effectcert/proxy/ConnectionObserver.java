@@ -36,6 +36,9 @@ public interface ConnectionObserver extends RequestListener {
     /** Called when a request of {@link #onRequestHeld} is forwarded. */
     default void onRequestReleased(Request request) {}
 
+    /** A fault has discarded a message, and resets the connection for it. */
+    default void onMessageDropped() {}
+
     /** Called at most once, before the pending requests end. It is not called when the proxy closes. */
     default void onClosed(CloseCause cause) {}
 }

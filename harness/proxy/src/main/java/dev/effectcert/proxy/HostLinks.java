@@ -186,6 +186,7 @@ public final class HostLinks {
     }
 
     private void scheduleReset(Connection connection, LostReply armed) {
+        connection.getObserver().onMessageDropped();
         connectionsToReset.add(connection);
         var _ = eventLoop.schedule(
                 () -> finishLostReply(armed), armed.duration().toNanos(), TimeUnit.NANOSECONDS);

@@ -61,6 +61,7 @@ final class MessageQueue {
             Entry entry = new Entry(segment);
             if (segment.label() != null && !applyDecision(entry, segment.label())) {
                 writeOutput();
+                connection.getObserver().onMessageDropped();
                 connection.resetSockets();
                 return;
             }

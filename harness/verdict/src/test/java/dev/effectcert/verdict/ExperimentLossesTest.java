@@ -18,9 +18,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.IdleConnectionLost;
+import dev.effectcert.evidence.event.HostEvent.LostConnectionDiscarded;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
@@ -615,17 +620,75 @@ class ExperimentLossesTest {
     }
 
     /** The driver saw the close, and fails the write without sending it. An engine that omits the write leaves the same records. */
-    @Test
-    void knownIssueUnseenWriteOnAClosedConnectionFailsACorrectEngine() {
-        Reason reason = scriptRepeat(2100)
+    @ParameterizedTest
+    @CsvSource({"-4990, UNDETERMINED_REPEAT", "-2000, UNJUSTIFIED_REPEAT"})
+    void shouldDoubtAnUnseenWriteOnlyOnAConnectionThatAFaultClosed(long closeMs, Reason expected) {
+        scriptRepeat(2100)
                 .crashServices(-5000, -4000)
-                .addEvent(-4990, new ConnectionClosed(A, false, false))
-                .getRepeat()
-                .reason();
+                .addEvent(closeMs, new IdleConnectionLost(A, 0, false))
+                .addEvent(closeMs, new ConnectionClosed(A, false, false))
+                .assertRepeat(expected);
+    }
 
-        assertThatThrownBy(() -> assertThat(reason).isIn(AVOIDABLE_REPEAT, UNDETERMINED_REPEAT))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("UNJUSTIFIED_REPEAT");
+    @ParameterizedTest
+    @CsvSource({
+        "-3000, UNJUSTIFIED_REPEAT",
+        "0, UNJUSTIFIED_REPEAT",
+        "20, UNDETERMINED_REPEAT",
+        "9000, UNDETERMINED_REPEAT"
+    })
+    void shouldDoubtAnUnseenWriteOnlyUntilItsConnectionIsReplaced(long replacementMs, Reason expected) {
+        replaceConnection(resetIdleConnection(scriptRepeat(2100), A, 0), replacementMs)
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldDoubtNoUnseenWriteOnAConnectionWhoseWriteWasSeen() {
+        writeAfterClose(resetIdleConnection(scriptRepeat(2100), A, 0), -3000, -5000)
+                .addEvent(-3000, new LostConnectionDiscarded(A, 0, null))
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldDoubtOneRepeatOfAStepForEachStaleConnectionOfItsOwner() {
+        StepScript script = scriptRepeat(2100).sendEffect(A, "third", 25);
+        resetIdleConnection(script, A, 0).assertRepeat(UNJUSTIFIED_REPEAT);
+        resetIdleConnection(script, B, 0).assertRepeat(UNJUSTIFIED_REPEAT);
+        resetIdleConnection(script, A, 1).assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2100, 2500, UNDETERMINED_REPEAT", "2100, 9000, UNJUSTIFIED_REPEAT", "50, 2500, UNJUSTIFIED_REPEAT"})
+    void shouldDoubtAnUnseenRenewalOnlyIfItsConnectionIsReplacedDuringTheStep(
+            long takeoverMs, long replacementMs, Reason expected) {
+        StepScript script = scriptStep()
+                .holdAtGate(A, "first", 5, 3500)
+                .sendEffect(B, "second", takeoverMs)
+                .sendEffect(A, "first", 3600);
+        replaceConnection(resetIdleConnection(script, A, 0), replacementMs).assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, UNDETERMINED_REPEAT", "false, UNJUSTIFIED_REPEAT"})
+    void shouldDoubtAWriteOnAStaleConnectionToACrashedPeer(boolean toPeer, Reason expected) {
+        var write = new ConnectionClosed.Traffic("", 0, 9_000_000_000L, toPeer, List.of(), null, false, 5_020_000_000L);
+        for (Event event :
+                List.of(new IdleConnectionLost(A, 0, toPeer), new ConnectionClosed(A, true, false, false, write))) {
+            scriptRepeat(2100)
+                    .addEvent(-5000, new HostExited(new Sender(2, 1), 137, true))
+                    .addEvent(-4000, new HostReady(new Sender(2, 2)))
+                    .addEvent(event instanceof IdleConnectionLost ? -5000 : 20, event)
+                    .assertRepeat(expected);
+        }
+    }
+
+    private static StepScript resetIdleConnection(StepScript script, Sender host, int index) {
+        return script.addEvent(-5000, new IdleConnectionLost(host, index, false))
+                .addEvent(-5000, new ConnectionsReset(host, 1, 0));
+    }
+
+    private static StepScript replaceConnection(StepScript script, long replacementMs) {
+        return script.addEvent(replacementMs + 200, new LostConnectionDiscarded(A, 0, 200_000_000L));
     }
 
     /** An engine that runs a committed step again when a later notification fails leaves the same records. */

@@ -158,6 +158,22 @@ public sealed interface HostEvent extends Event {
     }
 
     /**
+     * A fault, a service or a peer closed an idle connection, which may remain in the host's pool. A claim link has no
+     * such record, since it carries no renewal and no completion write.
+     *
+     * @param index counts these records of {@code sender}
+     */
+    record IdleConnectionLost(Sender sender, int index, boolean toPeer) implements HostEvent {}
+
+    /**
+     * The connection of the {@link IdleConnectionLost} with this {@code index} has left the host's pool.
+     *
+     * @param replacementAgeNs the time since the host opened another in its place; null if the host was seen to write to it
+     */
+    record LostConnectionDiscarded(
+            Sender sender, int index, @Nullable Long replacementAgeNs) implements HostEvent {}
+
+    /**
      * An experiment reset {@code connectionCount} connections of the host to services or peers, within the {@code
      * durationNs} before this record. Dropping a message resets one.
      */

@@ -60,6 +60,11 @@ final class ConnectionMonitor implements ConnectionObserver {
     /** When the connection ended, for as long as the host may not know that. */
     private @Nullable Long unnoticedCloseNs;
 
+    private boolean hasDroppedMessage;
+
+    /** Its index in {@link LostConnections}, if it was lost while idle. */
+    private @Nullable Integer lossIndex;
+
     ConnectionMonitor(LinkMonitor host, LinkKind kind, LinkTarget target) {
         this.host = host;
         this.kind = kind;
@@ -95,6 +100,9 @@ final class ConnectionMonitor implements ConnectionObserver {
             lastIncomingNs = host.getTimeNs();
             if (firstIncomingNs == null) {
                 firstIncomingNs = lastIncomingNs;
+                if (mayCarryStepWrites() && !isClosed) {
+                    host.lostConnections.addCandidate(this);
+                }
                 if (host.hasConnectionOwnership() && kind != LinkKind.INCOMING_PEER && !isClosed) {
                     host.workflows.addConnection(this);
                 }
@@ -111,6 +119,9 @@ final class ConnectionMonitor implements ConnectionObserver {
             return;
         }
         unnoticedCloseNs = null;
+        if (lossIndex != null) {
+            host.lostConnections.recordWrite(this, lossIndex);
+        }
         host.recordClosure(
                 /* isRequestPending= */ true,
                 /* isDataUnanswered= */ false,
@@ -162,6 +173,10 @@ final class ConnectionMonitor implements ConnectionObserver {
 
     LinkTarget getTarget() {
         return target;
+    }
+
+    long getOpenedNs() {
+        return openedNs;
     }
 
     SessionState getSessionState() {
@@ -218,6 +233,11 @@ final class ConnectionMonitor implements ConnectionObserver {
     }
 
     @Override
+    public void onMessageDropped() {
+        hasDroppedMessage = true;
+    }
+
+    @Override
     public void onClosed(CloseCause cause) {
         isClosed = true;
         host.workflows.removeConnection(this);
@@ -226,6 +246,11 @@ final class ConnectionMonitor implements ConnectionObserver {
         }
         if ((cause == CloseCause.SERVER || cause == CloseCause.FAULT) && startTimesNs.isEmpty()) {
             unnoticedCloseNs = host.getTimeNs();
+        }
+        if (mayRemainInPool(cause)) {
+            lossIndex = host.lostConnections.addLoss(this, startTimesNs.isEmpty() && !hasDroppedMessage);
+        } else {
+            host.lostConnections.removeCandidate(this);
         }
         switch (cause) {
             case CLIENT -> {
@@ -245,6 +270,19 @@ final class ConnectionMonitor implements ConnectionObserver {
             }
             case FAULT -> {}
         }
+    }
+
+    private boolean mayCarryStepWrites() {
+        return kind == LinkKind.SERVICE || kind == LinkKind.OUTGOING_PEER;
+    }
+
+    /** Excludes a new connection that can be one for a single request, or a refused login: no pool replaces those. */
+    private boolean mayRemainInPool(CloseCause cause) {
+        if (!mayCarryStepWrites() || host.isStopped() || (cause != CloseCause.SERVER && cause != CloseCause.FAULT)) {
+            return false;
+        }
+        boolean mayEndExchange = cause == CloseCause.SERVER && (requestCount == 1 || hasUnframedRequest);
+        return hasOutlivedReply() || (startTimesNs.isEmpty() && !hasDroppedMessage && !mayEndExchange);
     }
 
     private void recordClosureByServer(boolean isRefused) {

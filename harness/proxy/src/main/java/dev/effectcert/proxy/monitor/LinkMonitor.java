@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class LinkMonitor implements LinkObserver {
     final ServiceDelayMonitor delays;
     final ClaimBounds bounds;
+    final LostConnections lostConnections;
     final LinkWorkflows workflows = new LinkWorkflows();
     final @Nullable ClaimShapes claimShapes;
 
@@ -52,6 +53,7 @@ public final class LinkMonitor implements LinkObserver {
         minRecordedAgeNs = maxRecordInterval.toNanos();
         delays = new ServiceDelayMonitor(sender, delayThreshold, maxRecordInterval, recorder);
         bounds = new ClaimBounds(sender, recorder, maxRecordInterval);
+        lostConnections = new LostConnections(sender, recorder);
     }
 
     @Override
@@ -66,9 +68,10 @@ public final class LinkMonitor implements LinkObserver {
         return profile;
     }
 
-    /** Must be called once per {@code delayThreshold}. */
+    /** Must be called once per {@code delayThreshold}, on the event loop. */
     public void recordDueWaits() {
         delays.recordDueWaits();
+        lostConnections.recordReplacements();
     }
 
     /** Records the waits that have not ended, which a seal would otherwise leave out. */
@@ -85,6 +88,10 @@ public final class LinkMonitor implements LinkObserver {
     public void stopMonitoring() {
         isStopped = true;
         delays.stopMonitoring();
+    }
+
+    boolean isStopped() {
+        return isStopped;
     }
 
     boolean hasConnectionOwnership() {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.FakeRecorder;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed.Traffic;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
+import dev.effectcert.evidence.event.HostEvent.IdleConnectionLost;
+import dev.effectcert.evidence.event.HostEvent.LostConnectionDiscarded;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
@@ -394,6 +397,72 @@ class LinkMonitorTest {
                 .map(ConnectionClosed::traffic)
                 .filteredOn(traffic -> traffic.closedForNs() != null)
                 .containsExactly(new Traffic("", 0, 9_000_000_000L, false, List.of(), null, false, 8_000_000_000L));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SERVER", "FAULT"})
+    void shouldReplaceABusyConnectionBeforeAnIdleOne(CloseCause cause) {
+        monitor = createMonitor(/* hasConnectionOwnership= */ false);
+        List.of(
+                        openSession(0, 1),
+                        openSession(0, 1).sendRequest(5, "/poll"),
+                        new Link(LinkKind.CLAIM).sendRequests("/claim"))
+                .forEach(link -> link.closeConnection(1000, cause));
+        openSession(2000, 1);
+        openSession(3000, 1).closeConnection(3002, CloseCause.CLIENT);
+        new Link(LinkKind.SERVICE, new LinkTarget.Service("cache"))
+                .sendRequest(3500, "/get")
+                .sendReply(3501, "");
+        openSession(4000, 1);
+        setTime(4200);
+        monitor.recordDueWaits();
+
+        assertThat(listPoolEvents())
+                .containsExactly(
+                        new IdleConnectionLost(HOST, 0, false), new LostConnectionDiscarded(HOST, 0, 200_000_000L));
+    }
+
+    @Test
+    void shouldDiscardALostConnectionOnceAtItsWrite() {
+        Link written = openSession(0, 1);
+        List.of(written, openSession(0, 1)).forEach(link -> link.closeConnection(1000, CloseCause.SERVER));
+        written.sendRequest(2000, "/finish");
+        openSession(2001, 1).closeConnection(3000, CloseCause.CLIENT);
+
+        assertThat(listPoolEvents())
+                .containsExactly(
+                        new IdleConnectionLost(HOST, 0, false),
+                        new IdleConnectionLost(HOST, 1, false),
+                        new LostConnectionDiscarded(HOST, 0, null));
+    }
+
+    @Test
+    void shouldRecordNoIdleConnectionForADroppedReplyOrASingleExchange() {
+        Link dropped = openSession(0, 1);
+        dropped.observer.onMessageDropped();
+        dropped.closeConnection(1000, CloseCause.FAULT);
+        openSession(2000, 1).closeConnection(2002, CloseCause.SERVER);
+
+        assertThat(listPoolEvents()).isEmpty();
+    }
+
+    /** Nothing shows to which of a host's pools a new connection belongs. */
+    @Test
+    void knownIssueGrowthOfAnotherPoolDiscardsAStaleConnection() {
+        new Link(LinkKind.SERVICE).sendRequests("/finish").closeConnection(1000, CloseCause.FAULT);
+        new Link(LinkKind.SERVICE).sendRequest(2000, "/status").sendReply(2001, "");
+        setTime(2200);
+        monitor.recordDueWaits();
+
+        assertThatThrownBy(() -> assertThat(listPoolEvents()).containsExactly(new IdleConnectionLost(HOST, 0, false)))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("LostConnectionDiscarded");
+    }
+
+    private List<Event> listPoolEvents() {
+        return recorder.events.stream()
+                .filter(event -> event instanceof IdleConnectionLost || event instanceof LostConnectionDiscarded)
+                .toList();
     }
 
     /** A pooled connection that claims through a function, for a host's session, has the same traffic. */

@@ -12,6 +12,8 @@ import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
+import dev.effectcert.evidence.event.HostEvent.IdleConnectionLost;
+import dev.effectcert.evidence.event.HostEvent.LostConnectionDiscarded;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
@@ -143,6 +145,7 @@ public final class CellHistories {
         return switch (event) {
             case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _, ConnectionClosedByHost _ ->
                 false;
+            case IdleConnectionLost _, LostConnectionDiscarded _ -> false;
             case FaultEvent _, HostEvent _, ExperimentEvent _, AgentStalled _ -> true;
             default -> false;
         };

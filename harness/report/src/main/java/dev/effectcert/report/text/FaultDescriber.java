@@ -19,6 +19,8 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.IdleConnectionLost;
+import dev.effectcert.evidence.event.HostEvent.LostConnectionDiscarded;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
@@ -117,6 +119,12 @@ final class FaultDescriber {
                         Kind.FAULT,
                         "closed",
                         "closed a connection that had been open for " + formatNanos(closed.ageNs()));
+            case IdleConnectionLost lost ->
+                new EventText(
+                        lost.sender(), Kind.DETAIL, "closed", "lost an idle connection, which may remain in its pool");
+            case LostConnectionDiscarded discarded ->
+                new EventText(
+                        discarded.sender(), Kind.DETAIL, "discarded", "discarded a connection that had been closed");
             case ConnectionsReset reset ->
                 new EventText(
                         reset.sender(),

@@ -124,7 +124,9 @@ final class ClosureClassifier {
         }
         Long closedForNs = traffic.closedForNs();
         if (closedForNs != null) {
-            return classifyWriteAfterClose(record, record.timeNs() - closedForNs);
+            return isClosedByFault(event.sender(), record.getAgent(), record.timeNs() - closedForNs, traffic.toPeer())
+                    ? Optional.of(new Closure(record, -TimeRange.INFINITY_NS, _ -> false))
+                    : Optional.empty();
         }
         return Optional.of(new Closure(
                 record,
@@ -133,17 +135,17 @@ final class ClosureClassifier {
                 findHold(record, traffic)));
     }
 
-    /** A host must expect the routine closes of its service, so only a connection that a fault closed counts. */
-    private Optional<Closure> classifyWriteAfterClose(Recorded<ConnectionClosed> record, long closeNs) {
+    /** A host must expect the routine closes of its service, so only a stale connection that a fault closed counts. */
+    boolean isClosedByFault(Sender sender, int agent, long closeNs, boolean toPeer) {
         TimeRange close =
                 new TimeRange(closeNs - plan.getStallThreshold().toNanos() / Disturbance.RECORD_DELAY_DIVISOR, closeNs);
-        return disturbances
-                .streamForHost(record.event().sender().host(), record.getAgent())
-                .filter(cause -> cause.kind() == Kind.SERVICE_OUTAGE || cause.kind() == Kind.BROKEN_LINK)
-                .filter(cause ->
-                        cause.period().overlapsRange(clocks.convertRange(close, record.getAgent(), cause.agent())))
-                .findFirst()
-                .map(_ -> new Closure(record, -TimeRange.INFINITY_NS, _ -> false));
+        return Stream.concat(
+                        disturbances
+                                .streamForHost(sender.host(), agent)
+                                .filter(cause ->
+                                        cause.kind() == Kind.SERVICE_OUTAGE || cause.kind() == Kind.BROKEN_LINK),
+                        toPeer ? disturbances.streamHostExits() : Stream.empty())
+                .anyMatch(cause -> cause.period().overlapsRange(clocks.convertRange(close, agent, cause.agent())));
     }
 
     /** A connection that was opened in a hold can have owned a new execution. */

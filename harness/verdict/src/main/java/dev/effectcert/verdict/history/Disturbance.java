@@ -78,6 +78,8 @@ public record Disturbance(
         UNATTRIBUTED_CLOSED_LINK("a closed connection that is not known to have held the step"),
         /** It can be the completion write, or a notification that follows it. */
         UNATTRIBUTED_STALE_LINK("a write to a connection that a fault had closed"),
+        /** A request that fails on it need not reach the proxy. */
+        STALE_POOLED_LINK("an idle connection that a fault had closed, and that it had not yet replaced"),
         /** The engine has a service too, which may hold all of its state. */
         PEER_EXIT_BESIDE_SERVICE("the exit of a peer"),
         /** The harness version that recorded the run did not measure service latency. */
@@ -105,7 +107,9 @@ public record Disturbance(
         }
 
         public boolean delaysStore() {
-            return isHold() || (isNoise() && this != UNATTRIBUTED_STALE_LINK) || this == SERVICE_OUTAGE;
+            return isHold()
+                    || (isNoise() && this != UNATTRIBUTED_STALE_LINK && this != STALE_POOLED_LINK)
+                    || this == SERVICE_OUTAGE;
         }
 
         public boolean isLabStall() {

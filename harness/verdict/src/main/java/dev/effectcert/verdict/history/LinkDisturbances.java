@@ -43,12 +43,15 @@ public final class LinkDisturbances {
 
     private final Map<SessionKey, List<Long>> openingTimesNs = new HashMap<>();
     private final long stallNs;
+    private final StaleConnections staleConnections;
 
     LinkDisturbances(Plan plan, RunLog log, Clocks clocks, Disturbances disturbances) {
         stallNs = plan.getStallThreshold().toNanos();
         RequestShapes shapes = new RequestShapes(plan, log);
         addWaits(plan, log, shapes, disturbances);
-        addClosedConnections(log, new ClosureClassifier(plan, log, clocks, shapes, disturbances));
+        ClosureClassifier classifier = new ClosureClassifier(plan, log, clocks, shapes, disturbances);
+        addClosedConnections(log, classifier);
+        staleConnections = new StaleConnections(log, classifier, stallNs);
         if (plan.getManifest().hasConnectionOwnership()) {
             addOpenings(log);
             addTimedOutConnections(plan, log, clocks, disturbances);
@@ -69,6 +72,10 @@ public final class LinkDisturbances {
                         Kind.UNMEASURED_SERVICE, ready.event().sender(), ready, 0, TimeRange.INFINITY_NS));
             }
         }
+    }
+
+    public StaleConnections getStaleConnections() {
+        return staleConnections;
     }
 
     /** Streams all disturbances of {@code sender} but its long polls and those of {@link #listClosures}. */

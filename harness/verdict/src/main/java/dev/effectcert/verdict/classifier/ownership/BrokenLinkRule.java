@@ -18,6 +18,7 @@ final class BrokenLinkRule implements LossRule {
                     PEER_EXIT,
                     UNFRAMED_CLOSED_LINK,
                     UNATTRIBUTED_CLOSED_LINK,
+                    STALE_POOLED_LINK,
                     PEER_EXIT_BESIDE_SERVICE ->
                 streamBreak(handover, cause, cause.getEndNs(), findRerunNs(handover, cause));
             case UNATTRIBUTED_STALE_LINK ->

@@ -64,6 +64,19 @@ final class DisturbanceSelector {
         claims.forEach(selector);
         history.links().forEachOfSender(executor, window, selector);
         listClosures(executor, window, startNs).forEach(selector);
+        // The start of an abandoned execution is the record that shows it abandoned.
+        history.links()
+                .getStaleConnections()
+                .listFailures(
+                        executor,
+                        window,
+                        attempts.isEmpty() ? claimNs : startNs,
+                        attempts.isEmpty()
+                                ? TimeRange.INFINITY_NS
+                                : history.clocks()
+                                        .convertTime(attempts.getFirst(), agent)
+                                        .minNs())
+                .forEach(selector);
         if (hasPeerLinks()) {
             streamPeerExits(executor).forEach(selector);
         }
