@@ -47,6 +47,7 @@ class InterceptionTest {
     private final Interception interception = cell.getInterception();
     private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
     private final BlockingQueue<ConnectionObserver.CloseCause> closeCauses = new LinkedBlockingQueue<>();
+    private volatile boolean hasDroppedMessage;
     private ServerSocket listener;
     private Socket client;
     private Socket server;
@@ -59,6 +60,11 @@ class InterceptionTest {
             @Override
             public void onClosed(CloseCause cause) {
                 closeCauses.add(cause);
+            }
+
+            @Override
+            public void onMessageDropped() {
+                hasDroppedMessage = true;
             }
         });
         client = LinkFixture.connectLink(links, LinkFixture.SERVICE_PORT);
@@ -133,6 +139,7 @@ class InterceptionTest {
         writeText(server, ":1\r\n");
 
         expectReset();
+        assertThat(hasDroppedMessage).isTrue();
     }
 
     @Test

@@ -659,7 +659,7 @@ class ExperimentLossesTest {
 
     @ParameterizedTest
     @CsvSource({"2100, 2500, UNDETERMINED_REPEAT", "2100, 9000, UNJUSTIFIED_REPEAT", "50, 2500, UNJUSTIFIED_REPEAT"})
-    void shouldDoubtAnUnseenRenewalOnlyIfItsConnectionIsReplacedDuringTheStep(
+    void shouldDoubtASingleUnseenRenewalOnlyIfItsConnectionIsReplacedDuringTheStep(
             long takeoverMs, long replacementMs, Reason expected) {
         StepScript script = scriptStep()
                 .holdAtGate(A, "first", 5, 3500)
@@ -680,6 +680,17 @@ class ExperimentLossesTest {
                     .addEvent(event instanceof IdleConnectionLost ? -5000 : 20, event)
                     .assertRepeat(expected);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2100, UNDETERMINED_REPEAT", "50, UNJUSTIFIED_REPEAT"})
+    void shouldDoubtATakeoverIfEveryRenewalCanHaveFailedUnseen(long takeoverMs, Reason expected) {
+        StepScript script = scriptStep()
+                .holdAtGate(A, "first", 5, 3500)
+                .sendEffect(B, "second", takeoverMs)
+                .sendEffect(A, "first", 3600);
+        resetIdleConnection(script, A, 0).assertRepeat(UNJUSTIFIED_REPEAT);
+        resetIdleConnection(script, A, 1).assertRepeat(expected);
     }
 
     private static StepScript resetIdleConnection(StepScript script, Sender host, int index) {

@@ -11,6 +11,9 @@ import java.util.TreeMap;
 
 /** The idle connections that a fault closed, and on which a later request can have failed without reaching the proxy. */
 public final class StaleConnections {
+    /** An owner renews its lease before half is used. */
+    private static final int MIN_RENEWALS_PER_LEASE = 2;
+
     /** Holds the period from each close until its replacement, by {@link IdleConnectionLost#index}. */
     private final Map<Sender, Map<Integer, Disturbance>> bySender = new HashMap<>();
 
@@ -46,18 +49,21 @@ public final class StaleConnections {
 
     /**
      * Lists, for each connection, the earliest failure that can have ended an execution of {@code sender} that began at
-     * {@code startNs}. Any can fail the completion write. A failed renewal needs a replacement by the end of {@code
-     * window}: otherwise a pool that has merely shrunk would hide every takeover from a healthy owner.
+     * {@code startNs}. Any can fail the completion write. A failed renewal counts if the host replaced the connection by
+     * the end of {@code window}, or had enough of them to lose a lease without reconnecting.
      *
      * @param sentNs the time of the execution's first attempt, or infinity
      */
     public List<Disturbance> listFailures(Sender sender, TimeRange window, long startNs, long sentNs) {
-        return bySender.getOrDefault(sender, Map.of()).values().stream()
+        List<Disturbance> connections = bySender.getOrDefault(sender, Map.of()).values().stream()
+                .filter(stale -> startNs <= stale.getEndNs() && stale.getStartNs() <= window.maxNs())
+                .toList();
+        return connections.stream()
                 .<Disturbance>mapMulti((stale, consumer) -> {
-                    boolean isReplacedInStep =
-                            startNs <= stale.getEndNs() && stale.getEndNs() <= window.maxNs() + stallNs;
+                    boolean mayEndLease = connections.size() >= MIN_RENEWALS_PER_LEASE
+                            || stale.getEndNs() <= window.maxNs() + stallNs;
                     long requestNs =
-                            isReplacedInStep ? Math.min(sentNs, Math.min(startNs + stallNs, stale.getEndNs())) : sentNs;
+                            mayEndLease ? Math.min(sentNs, Math.min(startNs + stallNs, stale.getEndNs())) : sentNs;
                     long failureNs = Math.max(stale.getStartNs(), requestNs);
                     if (failureNs <= Math.min(stale.getEndNs(), window.maxNs())) {
                         consumer.accept(stale.withPeriod(new TimeRange(failureNs, failureNs)));
