@@ -187,7 +187,11 @@ final class PhaseDriver {
 
     private List<Progress> pollAgents() throws InterruptedException {
         if (isCancelled) {
-            throw new RunAbortedException("the run was cancelled");
+            // An abort would void that violation, so the run must reach its seal.
+            if (!reporter.hasRefutableViolation()) {
+                throw new RunAbortedException("the run was cancelled");
+            }
+            skipRemainingWork();
         }
         int hostAgentCount = (int) agents.agents().stream()
                 .filter(agent -> !cellAgents.isCellAgent().test(agent.getIndex()))

@@ -12,6 +12,8 @@ import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.supervisor.task.Waits;
 import dev.effectcert.transport.HttpStatusException;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -178,6 +181,30 @@ class PhaseDriverTest {
         driver.cancelRun();
 
         assertAborted(driver, "cancelled");
+    }
+
+    @Test
+    void shouldAwaitQuietWhenCancelledAfterAnUnjustifiedRepeat() throws Exception {
+        assertThat(createCancellingDriver(Reason.UNJUSTIFIED_REPEAT).driveToSeal())
+                .hasSize(2);
+        assertThat(List.of(first, second))
+                .allMatch(agent -> agent.phaseOfSkip != null && agent.enteredPhases.contains(Phase.QUIET));
+    }
+
+    @Test
+    void shouldAbortWhenCancelledAfterAViolationThatNoRecordCanExcuse() {
+        assertAborted(createCancellingDriver(Reason.REPEATED_EFFECT), "cancelled");
+    }
+
+    /** Returns a driver that is cancelled as soon as it has reported a violation with {@code reason}. */
+    private PhaseDriver createCancellingDriver(Reason reason) {
+        AtomicReference<PhaseDriver> driver = new AtomicReference<>();
+        ProgressReporter reporter = new ProgressReporter(
+                plan,
+                _ -> driver.get().cancelRun(),
+                (_, _, _) -> Optional.of(Finding.createForRun(reason, "A repeat.")));
+        driver.set(new PhaseDriver(plan, createAgents(Duration.ofMinutes(5)), reporter));
+        return driver.get();
     }
 
     @Test
