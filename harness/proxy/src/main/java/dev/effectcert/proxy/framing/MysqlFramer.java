@@ -154,6 +154,7 @@ final class MysqlFramer implements Framer {
         MysqlReply reply = call.reply();
         if (reply.getStatementId() == 0 && reply.getOutcome() != Outcome.ERROR) {
             call.request().setInTransaction(reply.isInTransaction());
+            call.request().addSqlResult(reply.getResult());
         }
         pending.endRequest(call.request());
         if (reply.getStatementId() != 0) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class PostgresFramer implements Framer {
     private static final int MAX_STATEMENT_BYTES = 16 * 1024;
     private static final int MAX_NAMES_BYTES = 256;
+    /** The column count, and the length and the first byte of the first value. */
+    private static final int ROW_PREFIX_BYTES = Short.BYTES + Integer.BYTES + 1;
+
     private static final byte[] STARTUP = "startup".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] END_OF_COPY = "end of COPY".getBytes(StandardCharsets.US_ASCII);
     private static final Pattern TAG_WITH_ROWS = Pattern.compile(".* [1-9]\\d*\0");
@@ -209,6 +212,9 @@ final class PostgresFramer implements Framer {
 
         @Override
         int getCopyLimit(ByteBuf header) {
+            if (header.getByte(0) == 'D') {
+                return ROW_PREFIX_BYTES;
+            }
             return header.getByte(0) == 'Z' || (header.getByte(0) == 'C' && splitter != null) ? MAX_NAMES_BYTES : 0;
         }
 
@@ -226,7 +232,7 @@ final class PostgresFramer implements Framer {
             switch (type) {
                 case 'Z' -> readReadyForQuery(/* isIdle= */ body.readByte() == 'I');
                 case 'E' -> readError();
-                case 'D' -> outcome = Outcome.ROWS;
+                case 'D' -> readRow(body);
                 case 'C', 's' -> { // CommandComplete, PortalSuspended
                     hasExecuted = true;
                     if (body.isReadable()
@@ -248,6 +254,16 @@ final class PostgresFramer implements Framer {
                 case 'R' -> endControl(); // Authentication
                 default -> {}
             }
+        }
+
+        private void readRow(ByteBuf prefix) {
+            outcome = Outcome.ROWS;
+            int length = prefix.isReadable(ROW_PREFIX_BYTES - 1)
+                    ? prefix.skipBytes(Short.BYTES).readInt()
+                    : 0;
+            int value = length == 1 && prefix.isReadable() ? prefix.readByte() : -1;
+            boolean isFalse = length < 0 || value == 'f' || value == '0' || value == 0;
+            batches.getFirst().request.addSqlResult(isFalse ? Request.SqlResult.FALSE : Request.SqlResult.OTHER);
         }
 
         private void readUnsolicitedMessage(byte type) {

@@ -7,12 +7,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that a client has sent. Its shape is computed on demand, because few requests ever need one. */
 public final class Request {
+    /** What the first column of an SQL reply holds. */
+    public enum SqlResult {
+        NO_ROW,
+        /** False, 0 or NULL in every row. */
+        FALSE,
+        OTHER
+    }
+
     private final UnaryOperator<String> shapeFunction;
     private final boolean isFramed;
     private volatile byte[] text;
     private volatile ShapeRedactor redactor = ShapeRedactor.NONE;
     private @Nullable Exchange exchange;
     private @Nullable Boolean isInTransaction;
+    private SqlResult sqlResult = SqlResult.NO_ROW;
 
     Request(UnaryOperator<String> shapeFunction, byte[] text) {
         this(shapeFunction, text, /* isFramed= */ true);
@@ -47,6 +56,16 @@ public final class Request {
 
     void setInTransaction(boolean isInTransaction) {
         this.isInTransaction = isInTransaction;
+    }
+
+    public SqlResult getSqlResult() {
+        return sqlResult;
+    }
+
+    void addSqlResult(SqlResult result) {
+        if (result.compareTo(sqlResult) > 0) {
+            sqlResult = result;
+        }
     }
 
     /** Searches the text from which the shape is computed, since the shape may be truncated. */

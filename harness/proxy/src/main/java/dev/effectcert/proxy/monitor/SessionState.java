@@ -13,6 +13,12 @@ final class SessionState {
     private static final Pattern UNLOCK =
             Pattern.compile("(?i)\\b(pg_advisory_unlock\\w*|release_lock|release_all_locks)\\s*\\(");
 
+    private static final Pattern QUERY = Pattern.compile("(?is)\\A\\s*SELECT\\b(?!.*\\bINTO\\b)");
+
+    /** A query whose first column is the result of its only lock, which can be refused. */
+    private static final Pattern TRY_LOCK_QUERY = Pattern.compile(
+            "(?is)\\A\\s*SELECT\\s+(pg_catalog\\.)?(pg_try_advisory_lock(_shared)?|get_lock)\\s*\\((?!.*_lock\\w*\\s*\\()");
+
     /** Bounds the cost of shapes. A pooled connection shows its usual requests early. */
     private static final int MAX_SAMPLED_REQUEST_COUNT = 64;
 
@@ -51,7 +57,7 @@ final class SessionState {
         if (request.isInTransaction() != null) {
             isInTransaction = request.isInTransaction();
             if (request.containsPattern(LOCK)) {
-                lockCount++;
+                lockCount += isLockRefused(request) ? 0 : 1;
             } else if (lockCount > 0 && request.containsPattern(UNLOCK)) {
                 lockCount--;
             }
@@ -68,11 +74,19 @@ final class SessionState {
         }
     }
 
+    private static boolean isLockRefused(Request request) {
+        return switch (request.getSqlResult()) {
+            case NO_ROW -> request.containsPattern(QUERY);
+            case FALSE -> request.containsPattern(TRY_LOCK_QUERY);
+            case OTHER -> false;
+        };
+    }
+
     boolean isSql() {
         return isInTransaction != null;
     }
 
-    /** Returns whether it has asked for more locks of an SQL session than it has released. */
+    /** Returns whether it may have obtained more locks of an SQL session than it has released. */
     boolean hasSessionLock() {
         return lockCount > 0;
     }

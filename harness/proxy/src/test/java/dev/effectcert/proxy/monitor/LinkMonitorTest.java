@@ -370,6 +370,35 @@ class LinkMonitorTest {
                 .isEqualTo(holdsLock ? List.of(List.of(1), List.of()) : List.of(List.of(), List.of(1, 2)));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT pg_try_advisory_lock(7), t, true",
+        "SELECT pg_try_advisory_lock(7), f, false",
+        "SELECT pg_try_advisory_lock(7), binary true, true",
+        "select pg_catalog.pg_try_advisory_lock(7), binary false, false",
+        "SELECT pg_advisory_lock(7), error, false",
+        "SELECT id FROM shards WHERE pg_try_advisory_lock(id), 0, true",
+        "SELECT id FROM shards WHERE pg_try_advisory_lock(id), no row, false",
+        "'SELECT pg_try_advisory_lock(7), pg_try_advisory_lock(8)', f, true"
+    })
+    void shouldTakeOnlyAGrantedLockForASession(String statement, String result, boolean isGranted) {
+        String rowPrefix = "D\0\0\0\13\0\1\0\0\0\1";
+        String reply = switch (result) {
+            case "no row" -> "";
+            case "error" -> "E\0\0\0\5\0";
+            case "binary true" -> rowPrefix + "\1";
+            case "binary false" -> rowPrefix + "\0";
+            default -> rowPrefix + result;
+        };
+        openPostgres().sendQuery(statement, reply, 'I');
+        openPostgres()
+                .sendQuery("SELECT claim('" + WorkflowIds.formatId(1) + "')", 'I')
+                .sendData(1499, false, "E\0\0\0\5\0")
+                .closeConnection(1500, CloseCause.SERVER);
+
+        assertThat(listClosedWorkflows()).containsExactly(isGranted ? List.of() : List.of(1));
+    }
+
     /** A peer that only forwarded the workflow, and holds nothing of it, leaves the same traffic. */
     @Test
     void knownIssueRefusalOfThePeerThatPushedAWorkflowDoesNotListIt() {
@@ -601,9 +630,14 @@ class LinkMonitorTest {
             return this;
         }
 
+        /** The reply is one row with the value true. */
         Link sendQuery(String statement, char transactionStatus) {
+            return sendQuery(statement, "D\0\0\0\13\0\1\0\0\0\1t", transactionStatus);
+        }
+
+        Link sendQuery(String statement, String reply, char transactionStatus) {
             return sendData(0, true, "Q\0\0\0" + (char) (statement.length() + 5) + statement + "\0")
-                    .sendData(0, false, "Z\0\0\0\5" + transactionStatus);
+                    .sendData(0, false, reply + "Z\0\0\0\5" + transactionStatus);
         }
 
         Link sendReply(long timeMs, String body) {
