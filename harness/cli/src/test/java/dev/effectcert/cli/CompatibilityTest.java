@@ -3,8 +3,10 @@ package dev.effectcert.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.archive.ArchiveExtractor;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.report.VerdictComparison;
@@ -88,6 +90,20 @@ class CompatibilityTest {
                 .startsWith("OUTCOME CHANGED: pass -> fail")
                 .contains("single-effect=unjustified-repeat")
                 .doesNotContain("parallel-branches");
+    }
+
+    /** Version 0.3.0 had today's certification profile, but planned fewer experiments for it. */
+    @Test
+    void shouldSayThatACertifyingPassOfOlderRulesNoLongerCertifies() throws IOException {
+        Path output = extractFixture(FIXTURE_DIRECTORY.resolve("0.3.0-pass.tar.gz"));
+        ObjectNode verdict =
+                (ObjectNode) Json.MAPPER.readTree(output.resolve("verdict.json").toFile());
+        Verdict stored = Verdict.decodeJson(Json.encode(verdict.put("certifying", true)));
+        Verdict judged = Verdict.decodeJson(Json.encode(verdict.put("rulesVersion", Verdict.RULES_VERSION)));
+
+        assertThat(VerdictComparison.describeChanges(stored, judged))
+                .anyMatch(line -> line.startsWith("NO LONGER CERTIFYING: pass"));
+        assertThat(VerdictComparison.describeChanges(judged, judged)).noneMatch(line -> line.startsWith("NO LONGER"));
     }
 
     @Test

@@ -62,7 +62,9 @@ public final class VerdictComparison {
             lines.add("OUTCOME CHANGED: %s -> %s (%s)%s"
                     .formatted(stored.outcome().getCode(), judged.outcome().getCode(), rules, causes));
         }
-        if (stored.certifying() && !judged.certifying()) {
+        // The judge cannot miss an experiment that an earlier version never planned.
+        boolean isOutdatedPass = stored.outcome() == Outcome.PASS && stored.rulesVersion() < judged.rulesVersion();
+        if (stored.certifying() && (!judged.certifying() || isOutdatedPass)) {
             lines.add("NO LONGER CERTIFYING: %s (%s)".formatted(stored.outcome().getCode(), rules));
         }
         for (RequirementResult row : judged.requirements()) {

@@ -81,10 +81,11 @@ final class StatusText {
     static String formatHistory(BuildHistory history) {
         Outcome outcome = history.outcome();
         int unlistedCount = history.runCount() - history.runs().size();
-        return "Build %s: %s\n\n%s%s"
+        return "Build %s: %s, %s\n\n%s%s"
                 .formatted(
                         history.buildDigest(),
                         outcome == null ? "no verdict yet" : outcome.getCode(),
+                        history.certified() ? "certified" : "not certified",
                         formatRuns(history.runs()),
                         unlistedCount == 0 ? "" : unlistedCount + " older runs are not listed\n");
     }
