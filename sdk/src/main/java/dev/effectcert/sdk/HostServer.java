@@ -110,7 +110,8 @@ public final class HostServer implements AutoCloseable {
             return routeRequest(request.getMethod(), request.getPath(), body);
         } catch (JsonProcessingException e) {
             return createErrorResponse(400, e.getOriginalMessage());
-        } catch (RuntimeException e) {
+        } catch (Exception e) {
+            // Other JVM languages throw checked exceptions without declaring them.
             logError(request.getPath() + " failed", e);
             return createErrorResponse(500, e.toString());
         }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,20 @@ class HostServerTest implements EngineHost {
     private final List<Object> calls = new CopyOnWriteArrayList<>();
     private final Semaphore dispatchPermits = new Semaphore(0);
     private HostServer server;
+    private volatile Exception healthFailure;
+
+    @Override
+    public void checkHealth() {
+        if (healthFailure != null) {
+            throwUndeclared(healthFailure);
+        }
+    }
+
+    /** Throws as a host in Kotlin or Scala does. */
+    @SuppressWarnings("unchecked")
+    private static <E extends Exception> void throwUndeclared(Exception failure) throws E {
+        throw (E) failure;
+    }
 
     @Override
     public void startWorkflow(Workflow workflow) {
@@ -117,6 +132,18 @@ class HostServerTest implements EngineHost {
         assertThat(response.statusCode()).isEqualTo(400);
         assertThat(response.body()).contains("steps");
         assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void shouldAnswerUndeclaredCheckedExceptionWith500() throws Exception {
+        for (Exception failure : List.of(new IOException("store is down"), new TimeoutException("store is down"))) {
+            healthFailure = failure;
+
+            HttpResponse<String> response = sendRequest(Routes.HEALTH, null);
+
+            assertThat(response.statusCode()).isEqualTo(500);
+            assertThat(response.body()).contains("store is down");
+        }
     }
 
     @Test
