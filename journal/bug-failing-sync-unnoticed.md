@@ -12,3 +12,8 @@ The coordinator stayed `active`, and published nothing although a standby was he
 **Test.** `DiskMonitorTest.shouldReportASyncThatFails`. On the real volume, the agent's runs are now `runner_blocked`, both at the start and under load, and the coordinator hands over.
 
 **Cost.** Four syncs a second on each agent and coordinator. A fault that begins and ends between two of them goes unnoticed.
+
+## A sync that hangs
+
+A lead from the independent tests of 0.4.0: only the thread without a sync was watched for a hang, so a coordinator whose fsync alone hung stayed healthy, and so kept its lease.
+A sync probe that lasts `outageTimeout` is now `disk-hung` too, also on an agent. `DiskMonitorTest.shouldReportASyncProbeThatAloneHangs` blocks that probe with a FIFO; no real fsync was made to hang.

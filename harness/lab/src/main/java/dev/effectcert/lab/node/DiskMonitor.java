@@ -35,6 +35,7 @@ public final class DiskMonitor implements AutoCloseable {
     private final PeriodicTask syncTask;
     private volatile @Nullable Fault fault;
     private volatile long lastCheckNs = System.nanoTime();
+    private volatile long lastSyncNs = System.nanoTime();
 
     /** {@code faultListener} receives the cause at each poll that finds a fault. */
     public DiskMonitor(Path directory, Duration holdTime, Consumer<String> faultListener) {
@@ -65,7 +66,8 @@ public final class DiskMonitor implements AutoCloseable {
 
     private Optional<String> findFaultState() {
         // A check that hangs records nothing.
-        if (System.nanoTime() - lastCheckNs > holdTime.toNanos()) {
+        long nowNs = System.nanoTime();
+        if (Math.max(nowNs - lastCheckNs, nowNs - lastSyncNs) > holdTime.toNanos()) {
             return Optional.of(NodeHealth.DISK_HUNG);
         }
         return Optional.ofNullable(fault)
@@ -104,6 +106,8 @@ public final class DiskMonitor implements AutoCloseable {
             if (!Thread.currentThread().isInterrupted()) {
                 recordWriteError(e);
             }
+        } finally {
+            lastSyncNs = System.nanoTime();
         }
     }
 

@@ -29,6 +29,25 @@ class DiskMonitorTest {
     }
 
     @Test
+    void shouldReportASyncProbeThatAloneHangs(@TempDir Path directory) throws Exception {
+        Path probe = directory.resolve("sync-probe");
+        assertThat(new ProcessBuilder("mkfifo", probe.toString()).start().waitFor())
+                .isZero();
+
+        DiskMonitor monitor = new DiskMonitor(directory, Duration.ofSeconds(1), _ -> {});
+        try {
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() ->
+                            monitor.describeHealth(true, "ready", null).state().equals("disk-hung"));
+        } finally {
+            // A reader unblocks the probe that the monitor waits for.
+            try (Closeable _ = new RandomAccessFile(probe.toFile(), "rw")) {
+                monitor.close();
+            }
+        }
+    }
+
+    @Test
     void shouldReportAWriteThatHangs(@TempDir Path directory) throws IOException {
         Path probe = directory.resolve("disk-probe");
         try (DiskMonitor monitor = new DiskMonitor(directory, Duration.ofSeconds(1), _ -> {});
