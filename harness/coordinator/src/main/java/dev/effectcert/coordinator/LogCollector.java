@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -38,8 +39,7 @@ record LogCollector(AgentGroup agents, Path directory) {
             pending = pending.stream().filter(problems::containsKey).toList();
             if (!pending.isEmpty()) {
                 // A failed write can also be due to a file name that the engine chose, which no retry would fix.
-                Files.delete(
-                        Files.write(Files.createDirectories(directory).resolve("disk-probe"), new byte[PROBE_BYTES]));
+                Files.delete(Files.write(reservePath("disk-probe"), new byte[PROBE_BYTES]));
             }
             pending = pending.stream().filter(agent -> !agent.isSilent()).toList();
         }
@@ -51,9 +51,18 @@ record LogCollector(AgentGroup agents, Path directory) {
                 .toList();
         if (!missingLogs.isEmpty()) {
             missingLogs.forEach(LOG::warn);
-            Files.write(directory.resolve(MISSING_FILE), missingLogs);
+            Files.write(reservePath(MISSING_FILE), missingLogs);
         }
         return missingLogs;
+    }
+
+    /** The engine chooses the names of its logs, so a directory called {@code name} is renamed. */
+    private Path reservePath(String name) throws IOException {
+        Path path = Files.createDirectories(directory).resolve(name);
+        if (Files.isDirectory(path)) {
+            Files.move(path, path.resolveSibling(name + "-" + UUID.randomUUID()));
+        }
+        return path;
     }
 
     /** Only an agent that responds gets the long timeout of a transfer. */

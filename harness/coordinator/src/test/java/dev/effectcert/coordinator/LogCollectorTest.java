@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,6 +81,21 @@ class LogCollectorTest {
         assertThat(new LogCollector(FakeAgent.createGroup(TIMEOUT, agent), directory).collectLogs())
                 .containsExactly("The logs of agent 0 are missing or incomplete: host-0 has too many files");
         assertThat(downloadCount).hasValue(1);
+    }
+
+    @Test
+    void shouldKeepLogDirectoriesThatHaveTheNamesOfItsOwnFiles() throws Exception {
+        for (String name : List.of(LogCollector.MISSING_FILE, "disk-probe")) {
+            Files.writeString(Files.createDirectory(directory.resolve(name)).resolve("engine.log"), "output");
+        }
+
+        List<String> missingLogs =
+                new LogCollector(FakeAgent.createGroup(TIMEOUT, new LoggingAgent(0, 100)), directory).collectLogs();
+
+        assertThat(directory.resolve(LogCollector.MISSING_FILE)).hasContent(missingLogs.getFirst());
+        try (Stream<Path> files = Files.walk(directory)) {
+            assertThat(files.filter(file -> file.endsWith("engine.log"))).hasSize(2);
+        }
     }
 
     @Test
