@@ -13,4 +13,5 @@ Always listening on every interface was rejected: it would expose a lab that nam
 
 **Cost.** Such a node looks up other nodes' names when it starts.
 
-**Open.** An independent test showed that the API of a lab on one machine still listens on loopback, since no node is remote. `LabConfigTest.knownIssue*` shows it.
+**The API.** An independent test showed that the API of a lab on one machine still listened on loopback, since no node is remote. It now listens on every interface if its name resolves to 127.0.1.1.
+A name requires TLS, and every call a token. An alias of 127.0.0.1 may be private on purpose, and is unchanged. The test is `LabConfigTest.shouldServeTheApiOfALabOnOneMachineOnEveryInterfaceOnlyAtItsOwnName`.

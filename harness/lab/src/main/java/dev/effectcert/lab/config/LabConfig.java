@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,9 +82,22 @@ public record LabConfig(
         return needsWildcard ? new Address("0.0.0.0", address.port()) : address;
     }
 
+    /** The API's clients can be remote although every node is local. Unlike 127.0.0.1, 127.0.1.1 stands only for a machine's own name. */
+    public Address resolveApiListenAddress(Address address) {
+        return !address.isLoopback()
+                        && resolvesTo(
+                                address, resolved -> resolved.getHostAddress().equals("127.0.1.1"))
+                ? new Address("0.0.0.0", address.port())
+                : resolveListenAddress(address);
+    }
+
     private static boolean resolvesToLoopback(Address address) {
+        return resolvesTo(address, InetAddress::isLoopbackAddress);
+    }
+
+    private static boolean resolvesTo(Address address, Predicate<InetAddress> condition) {
         try {
-            return Stream.of(InetAddress.getAllByName(address.host())).anyMatch(InetAddress::isLoopbackAddress);
+            return Stream.of(InetAddress.getAllByName(address.host())).anyMatch(condition);
         } catch (UnknownHostException _) {
             return false;
         }

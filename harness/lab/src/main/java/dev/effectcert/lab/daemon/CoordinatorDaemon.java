@@ -83,7 +83,7 @@ public final class CoordinatorDaemon {
                     ApiServer api = new ApiServer(
                             vertx,
                             credentials,
-                            config.resolveListenAddress(node.apiAddress()),
+                            config.resolveApiListenAddress(node.apiAddress()),
                             credentialFiles,
                             lease)) {
                 ReceiptDirectory.addRoutes(server, directory);

@@ -83,15 +83,14 @@ class LabConfigTest {
     }
 
     /** The API's clients can be remote although every node is local. */
-    @Test
-    void knownIssueApiOfALabOnOneMachineListensOnlyOnLoopback() throws IOException {
-        Address address = LabFile.loadFile(writeConfig(CONFIG + "tls: true"))
-                .config()
-                .resolveListenAddress(new Address("127.257", 7400));
+    @ParameterizedTest
+    @CsvSource({"127.257, 0.0.0.0", "127.1, 127.1", "127.0.1.1, 127.0.1.1", "localhost, localhost"})
+    void shouldServeTheApiOfALabOnOneMachineOnEveryInterfaceOnlyAtItsOwnName(String apiHost, String expectedHost)
+            throws IOException {
+        LabConfig config = LabFile.loadFile(writeConfig(CONFIG + "tls: true")).config();
 
-        assertThatThrownBy(() -> assertThat(address.host()).isEqualTo("0.0.0.0"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("127.257");
+        assertThat(config.resolveApiListenAddress(new Address(apiHost, 7400)))
+                .isEqualTo(new Address(expectedHost, 7400));
     }
 
     @Test
