@@ -50,6 +50,10 @@ class TunnelDelayTest {
                     return true;
                 }));
                 assertThat(server.getInputStream().readNBytes(MARKER_BYTES)).hasSize(MARKER_BYTES);
+                // The marker can pause the tunnel. This byte follows the frame that resumes it, which must not be
+                // delayed.
+                server.getOutputStream().write(1);
+                assertThat(client.getInputStream().read()).isEqualTo(1);
 
                 NetSocket delayed =
                         fromHost ? tunnel.get().initiator() : tunnel.get().acceptor();

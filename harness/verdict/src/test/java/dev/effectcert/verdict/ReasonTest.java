@@ -111,6 +111,7 @@ class ReasonTest {
     private final History history = History.create(Guarantee.EFFECTIVELY_ONCE);
     private final int stepCount = history.plan.getStepCount();
 
+    /** The run is aborted like this if its coordinator has not yet seen the repeat, as just after a takeover. */
     @Test
     void knownIssueCancellationVoidsAnUnjustifiedRepeat() {
         assertThat(repeatLoadStep(20).judgeRun().outcome()).isEqualTo(Outcome.FAIL);

@@ -399,6 +399,38 @@ class LinkMonitorTest {
         assertThat(listClosedWorkflows()).containsExactly(isGranted ? List.of() : List.of(1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true", "0, false", ", false"})
+    void shouldTakeOnlyAGrantedMysqlLockForASession(String value, boolean isGranted) {
+        sendMysqlQuery("SELECT GET_LOCK('leader', 0)", value == null ? "\373" : "\1" + value);
+        sendMysqlQuery("SELECT claim('" + WorkflowIds.formatId(1) + "')", "\1t")
+                .closeConnection(1500, CloseCause.CLIENT);
+
+        assertThat(listEndedWorkflows()).containsExactly(isGranted ? List.of() : List.of(1));
+    }
+
+    /** Opens a connection, whose only query is answered with {@code row}. */
+    private Link sendMysqlQuery(String statement, String row) {
+        String eof = "\376\0\0\0\0";
+        return new Link(LinkKind.CLAIM)
+                .sendData(0, false, encodeMysqlPackets(0, "\n8.0.0" + "\0".repeat(40)))
+                .sendData(0, true, encodeMysqlPackets(1, "\0\2" + "\0".repeat(32)))
+                .sendData(0, false, encodeMysqlPackets(2, "\0".repeat(7)))
+                .sendData(0, true, encodeMysqlPackets(0, "\3" + statement))
+                .sendData(0, false, encodeMysqlPackets(1, "\1", "\3def", eof, row, eof));
+    }
+
+    private static String encodeMysqlPackets(int firstSequence, String... payloads) {
+        StringBuilder packets = new StringBuilder();
+        for (int index = 0; index < payloads.length; index++) {
+            packets.append((char) payloads[index].length())
+                    .append("\0\0")
+                    .append((char) (firstSequence + index))
+                    .append(payloads[index]);
+        }
+        return packets.toString();
+    }
+
     /** A peer that only forwarded the workflow, and holds nothing of it, leaves the same traffic. */
     @Test
     void knownIssueRefusalOfThePeerThatPushedAWorkflowDoesNotListIt() {
@@ -646,7 +678,7 @@ class LinkMonitorTest {
 
         Link sendData(long timeMs, boolean fromClient, String text) {
             setTime(timeMs);
-            ByteBuf data = Unpooled.copiedBuffer(text, StandardCharsets.US_ASCII);
+            ByteBuf data = Unpooled.copiedBuffer(text, StandardCharsets.ISO_8859_1);
             observer.onData(fromClient, data);
             var _ = fromClient ? framer.readClientData(data) : framer.readServerData(data);
             return this;
