@@ -148,3 +148,14 @@ Each closure now cites its hold, and losses with a common record are one. Tests:
 Only scripts show it. A real engine that runs its step again when its session times out still passes the partition scenarios, since the partition also costs that execution its ack or its completion write.
 
 **Not changed.** `claimWaitNs` does turn a failure into a block. A correct engine whose session times out on a slow claim link has the same record, and noise must not fail it.
+
+## A refused lock counted as held
+
+**Found by** reading. Every request for a lock counted, so each host that lost a leader election seemed to have a session.
+
+**Fix.** The framers report the first column of a reply. A `SELECT` without a row holds no lock, and neither does one that begins with its only attempt and returns false, 0 or NULL. MySQL's binary rows are not decoded, and count as granted.
+
+**Tests.** `LinkMonitorTest.shouldTakeOnlyAGrantedLockForASession` and `shouldTakeOnlyAGrantedMysqlLockForASession`. **Cost:** the proxy copies 7 bytes of each PostgreSQL row.
+
+**Open.** A granted, unrelated lock still hides one in a function. `SELECT claim(id)` can lock on its own connection, or assign the step to the host whose session holds the other lock, and the bytes are the same.
+Taking the first reading would excuse a broken engine's repeat by the close of a pooled connection, so the block stays. This is an argument: no fix was built.

@@ -20,4 +20,31 @@ A kernel refuses writes after a reset, so idle connections got end of file from 
 
 **Cost.** Both engines are blocked: `knownIssueCompletionWriteOnAClosedConnectionBlocksACorrectEngine`. A record of the workflow's answered requests since the ack could separate them, and was not tried.
 
-**Open.** A driver that reads the close at once, and later fails a request without writing, leaves no record. Neither does a write after a reset, by a service or by an experiment. Both have the records of an engine that drops its completion write, and fail.
+## A write that never reaches the proxy
+
+A driver that reads the close at once fails a later request without writing, and a kernel refuses a write after a reset. The template with a pool of 3 failed so in the experiments that reset a host's connections, and in later ones on their cells.
+
+**Fix.** The proxy records each idle connection that is closed, and the new connection that replaces it. Until then, one that a fault closed leaves doubt for one repeat of each step that the process sends.
+A replacement must outlive its first reply, or a poll that connects for each request would replace everything. A claim link carries no such write, and a dropped message's connection was not idle. A peer's exit now counts as a fault, also for a write that is seen.
+
+**What failed.** At first a failed renewal counted only if the host reconnected during the step. A pool of 10 that discards its connections lost a lease before it was empty, and still failed. Two stale connections now suffice, since a lease has at least two renewals.
+
+**Rejected, by reading.** Status requests and renewals name the workflow after the ack, so an answered request does not show that the completion write arrived. Restarting a cell's hosts after each such fault would end their late duplicates.
+One doubt for each connection across all steps needs a matching over the whole run, whereas steps are judged independently.
+
+| Engine (model-labelled), seed 1, with the scenarios and the resets and slow steps of 2-step workflows | Before | After |
+|---|---|---|
+| Correct; a pool of 3 that discards | `fail` | `blocked` \* |
+| Correct; a pool of 10 that discards | `fail` \* | `blocked` |
+| Correct; a pool of 10 that reconnects at the next checkout | Not run | `blocked` \* |
+| Correct; a pool of 3 that reconnects at once | Not run | `runner_blocked`, on saturated cores \* |
+| No renewals, with a pool of 10; no completion write after a slow step, with a pool of 3 | Not run | `fail`; `fail` |
+
+Starred runs had the first rule for renewals.
+
+**Tests.** `ExperimentLossesTest.shouldDoubtAnUnseenWrite*` and the five that follow, and `LinkMonitorTest.shouldReplaceABusyConnectionBeforeAnIdleOne` and the two that follow.
+
+**Cost.** Two records for each such connection. A pool that validates its connections and stays smaller leaves the same records, so a defect of that process is undetermined until it exits, and must fail on another.
+The simulator has no pools, so it does not measure that.
+
+**Open.** A new connection of another pool to the same service is taken for the replacement: `LinkMonitorTest.knownIssueGrowthOfAnotherPoolDiscardsAStaleConnection`. No real engine has shown it.
