@@ -2,8 +2,17 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.agent.api.AgentClient;
+import dev.effectcert.agent.api.HttpAgentClient;
+import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunStatus;
+import dev.effectcert.lab.config.LabFile;
+import dev.effectcert.lab.credentials.CredentialFiles;
+import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.JsonClient;
+import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.verdict.Outcome;
+import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
@@ -45,6 +54,47 @@ class LabAgentFaultTest {
                     "removal of all runs' files",
                     () -> PathUtils.isEmptyDirectory(agentDirectory.resolve("runs"))
                             && PathUtils.isEmptyDirectory(agentDirectory.resolve("builds")));
+        }
+    }
+
+    @Test
+    void shouldReportNoAbortIfTheAgentIsLostAfterItsSeal() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            lab.startNodes();
+            lab.killNode("coordinator-1");
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "quiet");
+            long epoch = lab.client.getLab().epoch();
+            lab.killNode("coordinator-0");
+            commitSeal(runId, epoch);
+            lab.killNode(LabFixture.AGENT);
+
+            lab.startNode(LabFixture.AGENT);
+            lab.startNode("coordinator-0");
+
+            lab.awaitRun(runId);
+            Completion completion = lab.client.getRun(runId).completion();
+            assertThat(completion.outcome()).as(completion.summary()).isEqualTo(Outcome.PASS);
+            assertThat(completion.abortCause()).isNull();
+        }
+    }
+
+    /** Acts as a coordinator that ends before it stores the seals. */
+    private void commitSeal(String runId, long epoch) throws IOException {
+        LabFile file = LabFile.loadFile(directory.resolve("lab.yaml"));
+        Credentials credentials = new CredentialFiles(file)
+                .loadCredentials(file.config().coordinators().getFirst());
+        Vertx vertx = VertxRuntime.createVertx(1);
+        try (JsonClient client = new JsonClient(vertx, credentials)) {
+            AgentClient agent = new HttpAgentClient(
+                    client, file.config().agents().getFirst().address(), runId, epoch);
+            LabFixture.waitUntil(
+                    "the seal",
+                    () -> agent.pollProgress(null).phaseDone()
+                            && agent.prepareSeal()
+                            && agent.commitSeal().isPresent());
+        } finally {
+            VertxRuntime.awaitResult(vertx.close());
         }
     }
 

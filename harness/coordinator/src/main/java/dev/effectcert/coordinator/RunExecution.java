@@ -245,6 +245,8 @@ public final class RunExecution implements AutoCloseable {
         String abortCause = Checkpoint.loadFrom(registry, run.runId())
                 .map(Checkpoint::abortCause)
                 .map(Progress.Failure::message)
+                // A pass proves that the agents had sealed their evidence before the failure.
+                .filter(_ -> verdict.outcome() != Outcome.PASS)
                 .orElse(null);
         // The report of a failure quotes the engine's logs. No other verdict waits for them.
         List<String> earlyMissingLogs = verdict.outcome() == Outcome.FAIL ? collectLogs() : null;
