@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -51,6 +52,27 @@ class LabPartitionTest {
             String runId = startRunAndSplitAgents(lab, 8);
 
             assertThat(lab.awaitStage(runId, "controls")).isEqualTo("coordinator-1");
+        }
+    }
+
+    @Test
+    void shouldPlaceNoRerunOnAnAgentThatIsCutOffFromTheWitnesses() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 30s", Duration.ofSeconds(10))) {
+            lab.addSecondAgent();
+            for (String witness : LabFixture.WITNESSES) {
+                lab.deleteCertificate(witness);
+            }
+            lab.editConfig("(witness-.), address: \"127.0.0.1", "$1, address: \"$1.test");
+            // The scheduler prefers the agent with the most free hosts.
+            lab.editConfig("agent-0, maxHosts: 8", "agent-0, maxHosts: 17, maxRuns: 2");
+            startNode(lab, LabFixture.AGENT, AGENTS::contains);
+            for (String name : List.of("witness-0", "witness-1", "witness-2", "coordinator-0", "coordinator-1")) {
+                startNode(lab, name, _ -> true);
+            }
+            String runId = lab.submitVariant("unmodified");
+            startNode(lab, LabFixture.SECOND_AGENT, _ -> true);
+
+            assertThat(lab.awaitRun(runId).hostsByAgent()).containsOnlyKeys(LabFixture.SECOND_AGENT);
         }
     }
 
@@ -98,12 +120,12 @@ class LabPartitionTest {
         return runId;
     }
 
-    /** The node's own hosts file has a wrong address for each agent that it must not reach. */
-    private void startNode(LabFixture lab, String name, Predicate<String> reachesAgent) throws IOException {
+    /** The node's own hosts file has a wrong address for each peer that it must not reach. */
+    private void startNode(LabFixture lab, String name, Predicate<String> reachesPeer) throws IOException {
         Path hosts = Files.write(
                 directory.resolve(name + ".hosts"),
-                AGENTS.stream()
-                        .map(agent -> (reachesAgent.test(agent) ? "127.0.0.1 " : "127.0.0.2 ") + agent + ".test")
+                Stream.concat(AGENTS.stream(), LabFixture.WITNESSES.stream())
+                        .map(peer -> (reachesPeer.test(peer) ? "127.0.0.1 " : "127.0.0.2 ") + peer + ".test")
                         .toList());
         lab.startNode(
                 name,

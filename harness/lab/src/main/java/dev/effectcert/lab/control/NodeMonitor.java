@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -164,7 +165,7 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private void pollNode(NodeConfig node) {
-        NodeHealth health = requestHealth(client, node, POLL_TIMEOUT);
+        NodeHealth health = checkWitnessAccess(requestHealth(client, node, POLL_TIMEOUT));
         NodeHealth previous = reports.put(node.name(), health);
         if (previous == null || previous.healthy() != health.healthy()) {
             LOG.info("Node {} is {}", node.name(), health.state());
@@ -176,6 +177,23 @@ final class NodeMonitor implements AutoCloseable {
                     .filter(run -> run.getState().isFinal())
                     .forEach(run -> releaseRun(node, run.getId()));
         }
+    }
+
+    /** An agent is unhealthy if it reaches no majority of a shard that has one for this coordinator. */
+    private NodeHealth checkWitnessAccess(NodeHealth health) {
+        NodeHealth.AgentDetails details = health.agent();
+        if (!health.healthy() || details == null) {
+            return health;
+        }
+        Predicate<Address> isReached =
+                witness -> !details.unreachableWitnesses().contains(witness);
+        boolean isPartitioned = config.listShardAddresses().stream()
+                .anyMatch(shard -> hasMajority(shard, this::mayRespond) && !hasMajority(shard, isReached));
+        return isPartitioned ? new NodeHealth(false, "witnesses-unreachable", health.freeDiskBytes(), details) : health;
+    }
+
+    private static boolean hasMajority(List<Address> shard, Predicate<Address> condition) {
+        return shard.stream().filter(condition).count() > shard.size() / 2;
     }
 
     static boolean isReachable(JsonClient client, NodeConfig node, Duration timeout) {

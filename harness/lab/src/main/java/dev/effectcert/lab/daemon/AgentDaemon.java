@@ -6,6 +6,7 @@ import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Capacity;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
+import dev.effectcert.lab.control.WitnessProbes;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.DiskMonitor;
 import dev.effectcert.lab.node.FileDescriptors;
@@ -15,6 +16,7 @@ import dev.effectcert.lab.receipt.ReceiptDirectory;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.VertxRuntime;
 import io.micrometer.core.instrument.Gauge;
 import io.vertx.core.Vertx;
@@ -53,6 +55,7 @@ public final class AgentDaemon {
                         runs.getRunsDirectory(),
                         isolation,
                         node.maxCellsPerRun());
+                WitnessProbes probes = new WitnessProbes(new JsonClient(vertx, credentials), lab.config());
                 DiskMonitor disk =
                         new DiskMonitor(directory, lab.config().limits().outageTimeout(), cause -> {
                             if (!isolation.reclaimDiskSpace(directory, NodeHealth.MIN_FREE_DISK_BYTES)) {
@@ -64,7 +67,7 @@ public final class AgentDaemon {
             NodeEndpoints.addRoutes(
                     server.getServer(),
                     credentials,
-                    () -> disk.describeHealth(true, "ready", describeAgent(node, runs)),
+                    () -> disk.describeHealth(true, "ready", describeAgent(node, runs, probes)),
                     meters -> Gauge.builder(
                                     "effectcert.agent.runs",
                                     () -> runs.listRunIds().size())
@@ -74,7 +77,8 @@ public final class AgentDaemon {
         }
     }
 
-    private static NodeHealth.AgentDetails describeAgent(NodeConfig.Agent node, RunDirectories runs) {
+    private static NodeHealth.AgentDetails describeAgent(
+            NodeConfig.Agent node, RunDirectories runs, WitnessProbes probes) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         long memoryBytes = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getTotalMemorySize();
@@ -88,6 +92,6 @@ public final class AgentDaemon {
                                         coreCount * DEFAULT_HOSTS_PER_CORE),
                                 FileDescriptors.measureProcess().computeMaxHosts())),
                 Objects.requireNonNullElse(node.maxRuns(), Math.max(1, coreCount / DEFAULT_CORES_PER_RUN)));
-        return new NodeHealth.AgentDetails(capacity, coreCount, runs.listRunIds());
+        return new NodeHealth.AgentDetails(capacity, coreCount, runs.listRunIds(), probes.listUnreachableWitnesses());
     }
 }

@@ -1,6 +1,10 @@
 package dev.effectcert.lab.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.effectcert.lab.api.Capacity;
+import dev.effectcert.transport.Address;
 import java.nio.file.Path;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +25,13 @@ public record NodeHealth(
     public static final long MIN_FREE_DISK_BYTES = 256 << 20;
 
     /** {@code runIds} are the runs that have files on the agent. */
-    public record AgentDetails(Capacity capacity, int coreCount, Set<String> runIds) {}
+    public record AgentDetails(
+            Capacity capacity,
+            int coreCount,
+            Set<String> runIds,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            Set<Address> unreachableWitnesses) {}
 
     /** Returns the given health, unless the disk of {@code dataDirectory} is nearly full. */
     public static NodeHealth checkDisk(
