@@ -37,7 +37,8 @@ An independent test of the operator's tools found that `fetch` then delivered no
 
 A failure of the archive or of the coordinator's disk no longer gives 410 for such a run, since a purge relies on that status. A purge deletes the run's surviving streams too, of which no copy can be fetched.
 
-## Purged streams return (open)
+## Purged streams return
 
 An independent test of the operator's tools restored a later shard after a purge. The run's streams were back on its disks, since the record of their deletion was only there, and `lab recover` listed nothing.
-No fix was tried. The test is `LabRollbackTest.knownIssueRestoreOfTheSecondShardBringsPurgedStreamsBack`.
+`PurgeMonitor` now looks for the streams of purged runs on the later shards, and deletes them once the registry confirms the purge. It does so once in each epoch and after each restart of such a witness,
+when all of them respond, so the steady cost does not grow with the purged runs. The test is `LabRollbackTest.shouldDeletePurgedStreamsThatARestoreOfTheSecondShardBringsBack`.

@@ -41,6 +41,7 @@ public final class ActiveLab implements AutoCloseable {
     private final RunScheduler scheduler;
     private final ArchiveMaintenance archives;
     private final EvidenceMonitor evidence;
+    private final PurgeMonitor purges;
     private final PartitionDetector partitions;
     private final List<PeriodicTask> maintenanceTasks;
 
@@ -86,6 +87,7 @@ public final class ActiveLab implements AutoCloseable {
         archives = new ArchiveMaintenance(
                 store, builds, setup.archives(), limits.buildRetention(), setup.scratchDirectory());
         evidence = new EvidenceMonitor(session, setup.registry(), store, lab.bundles());
+        purges = new PurgeMonitor(lab);
         partitions = new PartitionDetector(
                 setup.config(), coordinatorName, lab.nodes(), new JsonClient(setup.vertx(), setup.credentials()));
         maintenanceTasks = List.of(
@@ -206,6 +208,7 @@ public final class ActiveLab implements AutoCloseable {
         // A registry that was rolled back may have forgotten a purge.
         if (lab.rollbacks().findProblem().isEmpty()) {
             evidence.checkRuns();
+            purges.repeatPurges();
         }
     }
 

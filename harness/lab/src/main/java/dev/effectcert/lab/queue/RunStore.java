@@ -111,6 +111,13 @@ public final class RunStore {
                 .anyMatch(archiveDigest::equals);
     }
 
+    /** Asks the registry, not the indexes, whether the run's evidence is purged. */
+    public boolean confirmPurge(String runId) {
+        return session.readValue(RUN_PREFIX + runId, RunRecord.FORMAT)
+                .filter(run -> run.archives().evidencePurged())
+                .isPresent();
+    }
+
     /** Ends the epoch and throws if the registry's records differ from the indexes. Another registry can have an equal lease. */
     public synchronized void confirmRecords() {
         Set<String> indexed = listRuns()
