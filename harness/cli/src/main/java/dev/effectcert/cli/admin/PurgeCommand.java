@@ -5,6 +5,8 @@ import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.client.ClientCommand;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunExecution;
+import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.bundle.InvalidBundleException;
 import dev.effectcert.evidence.stream.FileSync;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.NodeRole;
@@ -24,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -51,21 +54,54 @@ final class PurgeCommand extends ClientCommand {
         if (Files.notExists(directory) && RUN_ID.matcher(directory.toString()).matches()) {
             return purgeLostRun(client, directory.toString());
         }
+        Optional<Bundle> evidence = findEvidenceWithoutReports(client);
+        if (evidence.isPresent()) {
+            List<String> alterations = evidence.get().findAlterations();
+            // The lab refuses a digest other than the verdict's.
+            return alterations.isEmpty()
+                    ? purgeRun(
+                            client,
+                            evidence.get().getRun().runId(),
+                            evidence.get().getDigest())
+                    : reportProblems(alterations);
+        }
         RunVerifier.Result result = verifyCopy(client);
         Verdict verdict = result.verdict();
         List<String> problems = verdict == null ? result.problems() : checkLogs(client, verdict.runId());
-        if (verdict == null || !problems.isEmpty()) {
-            System.out.println("NOT VERIFIED, so nothing was removed");
-            problems.forEach(problem -> System.out.println(TerminalText.escapeControls("  " + problem)));
-            return ExitCodes.FAIL;
+        return verdict == null || !problems.isEmpty()
+                ? reportProblems(problems)
+                : purgeRun(client, verdict.runId(), verdict.evidenceDigest());
+    }
+
+    /** Returns the copy's evidence if neither the copy nor the lab has the run's reports. */
+    private Optional<Bundle> findEvidenceWithoutReports(LabClient client) throws IOException, InterruptedException {
+        Path evidenceDirectory = directory.resolve(RunExecution.EVIDENCE_DIRECTORY);
+        if (Files.exists(directory.resolve("verdict.json")) || !Files.isDirectory(evidenceDirectory)) {
+            return Optional.empty();
         }
+        try {
+            Bundle evidence = Bundle.open(evidenceDirectory);
+            return client.listFiles(evidence.getRun().runId()).isEmpty() ? Optional.of(evidence) : Optional.empty();
+        } catch (InvalidBundleException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static int reportProblems(List<String> problems) {
+        System.out.println("NOT VERIFIED, so nothing was removed");
+        problems.forEach(problem -> System.out.println(TerminalText.escapeControls("  " + problem)));
+        return ExitCodes.FAIL;
+    }
+
+    private int purgeRun(LabClient client, String runId, String evidenceDigest)
+            throws IOException, InterruptedException {
         try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
             for (Path path : paths.toList()) {
                 FileSync.syncPath(path);
             }
         }
         FileSync.syncPath(directory.resolve(".."));
-        RunStatus run = client.purgeEvidence(verdict.runId(), verdict.evidenceDigest());
+        RunStatus run = client.purgeEvidence(runId, evidenceDigest);
         System.out.println(
                 "Removed the evidence and logs of run " + run.runId() + " from the lab. Keep " + directory + ".");
         return ExitCodes.PASS;

@@ -146,18 +146,18 @@ public final class LabClient implements AutoCloseable {
         try (ScratchDirectory scratch =
                 new ScratchDirectory(Files.createDirectories(directory.resolve(DOWNLOAD_DIRECTORY)))) {
             List<Path> entries = new ArrayList<>();
-            HttpStatusException evidenceLoss = null;
+            HttpStatusException loss = null;
             for (String name :
                     run.evidencePurged() ? List.of(REPORTS_ARCHIVE) : List.of(REPORTS_ARCHIVE, EVIDENCE_ARCHIVE)) {
                 Path extracted = scratch.resolve(name + ".extracted");
                 try {
                     downloadArchive(run.runId(), name, scratch.resolve(name));
                 } catch (HttpStatusException e) {
-                    if (e.getStatus() != 410 || name.equals(REPORTS_ARCHIVE)) {
+                    if (e.getStatus() != 410) {
                         throw e;
                     }
-                    evidenceLoss = e;
-                    break;
+                    loss = Objects.requireNonNullElse(loss, e);
+                    continue;
                 }
                 ArchiveExtractor.extractStoredArchive(scratch.resolve(name), extracted);
                 Files.delete(scratch.resolve(name));
@@ -168,8 +168,10 @@ public final class LabClient implements AutoCloseable {
             for (Path entry : entries) {
                 Files.move(entry, directory.resolve(entry.getFileName()));
             }
-            if (evidenceLoss != null) {
-                throw new HttpStatusException(410, evidenceLoss.getMessage() + "; the other files are in " + directory);
+            if (loss != null) {
+                throw entries.isEmpty()
+                        ? loss
+                        : new HttpStatusException(410, loss.getMessage() + "; the other files are in " + directory);
             }
         }
     }
