@@ -39,3 +39,16 @@ A run that the restored lab resumes in that interval still writes.
 **Cost.** A start scans the log after the snapshot, three times, and makes two more calls. A snapshot grows by about 120 bytes for each election; earlier
 snapshots load as before. A leader that crashes during a write may leave a copy of its storage. Members of 0.3.0 and 0.4.0 cannot be mixed.
 A write that the restored registry refused still counts as a write, so that case needs the operator.
+
+## A coordinator that runs through the restore
+
+**Found by** an independent test, as a lead. With a submission pending while the shard was restored, the newer disk was `registry-diverged`.
+
+**Cause.** The coordinator retries a command for `outageTimeout`. The submission's writes reached the restored members before a renewal had ended the epoch.
+
+**Fix.** Every reply holds the lease, and only a restore makes it older. `CommandSender` then sends no further write or renewal of that epoch. After all members were unreachable, a write first reads the lease.
+Guarding only the retried command would not do: a submission reads before it writes, and others wait behind it. Raft and the formats are unchanged.
+
+**Tests.** `LabRollbackTest.shouldUseANewerDiskAlthoughASubmissionWasPendingDuringTheRestore`, which failed before, and `CommandSenderTest`.
+
+**Cost.** One more read before a write after an outage of the whole shard. A new epoch that finds no lost receipt still writes.

@@ -4,20 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.client.LabClient;
+import dev.effectcert.protocol.Sha256;
 import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
@@ -381,9 +386,78 @@ class LabRollbackTest {
         }
     }
 
-    /** The record of the deletion was only on the restored disks, and nothing repeats a purge that the registry still has. */
     @Test
-    void knownIssueRestoreOfTheSecondShardBringsPurgedStreamsBack() throws Exception {
+    void shouldFetchAndPurgeTheEvidenceOfARunWhoseReportsWereLost() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            lab.startNodes();
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "services");
+            lab.client.cancelRun(runId);
+            lab.awaitRun(runId);
+            awaitReplication(lab);
+            lab.client.downloadReports(runId, directory.resolve("reports.zip"));
+            String digest = Sha256.digestBytes(Files.readAllBytes(directory.resolve("reports.zip")));
+            LabFixture.COORDINATORS.forEach(lab::killNode);
+            for (String witness : LabFixture.WITNESSES) {
+                Files.delete(directory.resolve(witness, "archives", digest));
+            }
+            lab.startNode("coordinator-0");
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml --accept-loss", 0);
+
+            CommandProcess.runCommand(
+                    directory, "fetch " + runId + " --output partial --lab credentials/clients/red.yaml", 64);
+
+            Path stream = directory.resolve("partial/evidence/agent0-lane0-shard0.stream");
+            assertThat(stream).exists();
+            CommandProcess.runCommand(directory, PURGE + runId, 64);
+            Files.move(stream, directory.resolve("moved"));
+            CommandProcess.runCommand(directory, PURGE + "partial", 1);
+            assertThat(lab.client.getRun(runId).evidencePurged()).isFalse();
+            Files.move(directory.resolve("moved"), stream);
+            CommandProcess.runCommand(directory, PURGE + "partial", 0);
+            assertThat(lab.client.getRun(runId).evidencePurged()).isTrue();
+        }
+    }
+
+    @Test
+    void shouldUseANewerDiskAlthoughASubmissionWasPendingDuringTheRestore() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 5m", Duration.ofSeconds(10));
+                LabClient client = new LabClient(lab.loadClientConfig("red"), LabFixture.TIMEOUT)) {
+            lab.startNodes();
+            Build build =
+                    client.uploadBuild(CommandProcess.LAUNCHER.resolveSibling("engines/variants/unmodified.yaml"));
+            awaitReplication(lab);
+            backUpShard(lab);
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "services");
+            lab.client.cancelRun(runId);
+            Completion completion = lab.awaitRun(runId).completion();
+            awaitReplication(lab);
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 0);
+            LabFixture.WITNESSES.forEach(lab::killNode);
+            FutureTask<RunStatus> submission =
+                    new FutureTask<>(() -> client.submitRun(new RunRequest(build.buildId(), "quick", null, 8L, "key")));
+            Thread.startVirtualThread(submission);
+            PathUtils.copyDirectory(directory.resolve("witness-0"), directory.resolve("newer"));
+
+            restoreShard(lab, LabFixture.WITNESSES);
+            assertThatThrownBy(submission::get).hasMessageContaining("lab recover");
+
+            LabFixture.COORDINATORS.forEach(lab::killNode);
+            LabFixture.WITNESSES.forEach(lab::killNode);
+            ScratchDirectory.deleteIfExists(directory.resolve("witness-0"));
+            Files.move(directory.resolve("newer"), directory.resolve("witness-0"));
+            for (String name : List.of("witness-0", "witness-1", "witness-2", "coordinator-0")) {
+                lab.startNode(name);
+            }
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 0);
+            assertThat(lab.client.getRun(runId).completion()).isEqualTo(completion);
+        }
+    }
+
+    /** The record of the deletion was only on the restored disks. */
+    @Test
+    void shouldDeletePurgedStreamsThatARestoreOfTheSecondShardBringsBack() throws Exception {
         try (LabFixture lab = new LabFixture(directory)) {
             lab.addSecondShard();
             lab.startNodes();
@@ -395,20 +469,32 @@ class LabRollbackTest {
             lab.client.cancelRun(runId);
             lab.awaitRun(runId);
             backUpShard(lab, LabFixture.SECOND_SHARD);
+            assertThat(countReplicasWithStreams()).isGreaterThan(1);
             CommandProcess.runCommand(directory, PURGE + lab.fetchVerifiedResults(runId), 0);
 
             restoreShard(lab, LabFixture.SECOND_SHARD);
             LabFixture.SECOND_SHARD.forEach(lab::awaitRecovery);
             CommandProcess.runCommand(directory, RECOVER + "admin.yaml --accept-loss", 0);
 
-            try (Stream<Path> files = Files.walk(directory.resolve("witness-3/evidence"))) {
-                List<Path> streams = files.filter(file -> file.toString().endsWith(".stream"))
-                        .toList();
-                assertThatThrownBy(() -> assertThat(streams).isEmpty())
-                        .isInstanceOf(AssertionError.class)
-                        .hasMessageContaining(runId);
-            }
+            // The deletion returns once a majority has stored it.
+            assertThat(countReplicasWithStreams()).isLessThan(2);
+            LabFixture.waitUntil("the deletion on the third replica", () -> countReplicasWithStreams() == 0);
         }
+    }
+
+    private long countReplicasWithStreams() {
+        return LabFixture.SECOND_SHARD.stream()
+                .filter(witness ->
+                        containsStream(directory.resolve(witness, "evidence").toFile()))
+                .count();
+    }
+
+    /** Unlike {@link Files#walk}, this tolerates a concurrent deletion. */
+    private static boolean containsStream(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.getName().endsWith(".stream")
+                : Stream.of(children).anyMatch(LabRollbackTest::containsStream);
     }
 
     private static void awaitWitnessHealth(LabFixture lab, String name, boolean isHealthy) {

@@ -6,6 +6,7 @@ import dev.effectcert.transport.JsonClient;
 import io.vertx.core.AsyncResult;
 import io.vertx.core.Future;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,10 @@ final class CommandSender implements AutoCloseable {
     /** Outlasts the leader's wait for a commit, because a second attempt would append the command again. */
     static final Duration INITIAL_ATTEMPT_TIMEOUT = RaftSettings.REQUEST_TIMEOUT.plusSeconds(1);
 
+    private static final long NO_EPOCH = -1;
+    private static final Comparator<CoordinatorLease> LEASE_ORDER =
+            Comparator.comparingLong(CoordinatorLease::epoch).thenComparingLong(CoordinatorLease::renewalCount);
+
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
@@ -38,6 +43,12 @@ final class CommandSender implements AutoCloseable {
     private final List<Address> members;
     private final Duration timeout;
     private volatile Route lastRoute = new Route(0, Set.of());
+    private volatile CoordinatorLease lastLease = new CoordinatorLease(0, "", 0);
+
+    /** Whether every member has been unreachable since the last reply, as during a restore from backup. */
+    private volatile boolean mayBeRestored;
+
+    private volatile long rolledBackEpoch = NO_EPOCH;
 
     CommandSender(JsonClient client, List<Address> members, Duration timeout) {
         this.client = client;
@@ -47,7 +58,7 @@ final class CommandSender implements AutoCloseable {
 
     Reply sendCommand(Command command) {
         try {
-            Call call = new Call(command);
+            Call call = new Call(command, System.nanoTime());
             // A renewal that queued behind other commands could cost the coordinator its lease.
             return command instanceof Command.RenewEpoch ? call.awaitReply() : call.awaitPermitAndReply();
         } catch (InterruptedException e) {
@@ -69,7 +80,8 @@ final class CommandSender implements AutoCloseable {
     /** The retry state of one command, owned by the calling thread. */
     private final class Call {
         private final Command command;
-        private final long startNs = System.nanoTime();
+        private final long startNs;
+        private final CoordinatorLease leaseAtStart = lastLease;
         private final Set<Integer> pendingIndexes = new HashSet<>();
 
         /** Pings add to this set from the event loop. */
@@ -83,8 +95,9 @@ final class CommandSender implements AutoCloseable {
         private long attemptTimeoutNs = INITIAL_ATTEMPT_TIMEOUT.toNanos();
         private boolean hasUnknownAttempt;
 
-        Call(Command command) {
+        Call(Command command, long startNs) {
             this.command = command;
+            this.startNs = startNs;
         }
 
         Reply awaitPermitAndReply() throws InterruptedException {
@@ -105,6 +118,13 @@ final class CommandSender implements AutoCloseable {
             unreachableIndexes.addAll(firstRoute.unreachableIndexes());
             followerIndexes.add(firstRoute.memberIndex());
             for (int index = firstRoute.memberIndex(); getRemainingNs() > 0; index = (index + 1) % members.size()) {
+                if (mayBeRestored && command instanceof Command.PutEntry) {
+                    var _ = new Call(new Command.GetLease(), startNs).awaitReply();
+                    if (getRemainingNs() <= 0) {
+                        break;
+                    }
+                }
+                checkEpoch();
                 Reply reply = null;
                 if (pendingIndexes.add(index)) {
                     startAttempt(index);
@@ -119,12 +139,38 @@ final class CommandSender implements AutoCloseable {
                             Math.clamp(getElapsedNs() / 32, MIN_RETRY_DELAY.toNanos(), MAX_RETRY_DELAY.toNanos()));
                 }
                 if (reply != null) {
+                    recordLease(reply);
                     return checkReply(reply);
                 }
             }
             pendingIndexes.forEach(index -> failures.put(members.get(index), "no response"));
             throw new RegistryUnavailableException(
                     "outcome unknown: no registry leader responded within " + timeout.toMillis() + " ms: " + failures);
+        }
+
+        /** Even a write that restored members refuse enters their log, and a newer disk could then no longer replace them. */
+        private void checkEpoch() {
+            long epoch = rolledBackEpoch;
+            if (epoch != NO_EPOCH
+                    && ((command instanceof Command.PutEntry put && put.epoch() == epoch)
+                            || (command instanceof Command.RenewEpoch renewal && renewal.epoch() == epoch))) {
+                throw new RegistryUnavailableException(
+                        "outcome unknown: the registry was rolled back during epoch " + epoch);
+            }
+        }
+
+        /** Replies are linearizable, so only a restore makes the lease older. */
+        private void recordLease(Reply reply) {
+            if (command instanceof Command.AcquireEpoch
+                    && reply.refusal() == null
+                    && reply.lease().epoch() == rolledBackEpoch) {
+                // A restored registry issues the lost epochs again.
+                rolledBackEpoch = NO_EPOCH;
+            } else if (LEASE_ORDER.compare(reply.lease(), leaseAtStart) < 0) {
+                rolledBackEpoch = leaseAtStart.epoch();
+            }
+            lastLease = reply.lease();
+            mayBeRestored = false;
         }
 
         /** A leader that is only slow to commit responds, and so gets no second copy of the command through a follower. */
@@ -172,6 +218,9 @@ final class CommandSender implements AutoCloseable {
                 }
             } else {
                 unreachableIndexes.add(index);
+                if (unreachableIndexes.size() == members.size()) {
+                    mayBeRestored = true;
+                }
             }
             failures.put(members.get(index), String.valueOf(failure.getMessage()));
             if (getElapsedNs() - attempt.startOffsetNs() >= attemptTimeoutNs) {

@@ -85,6 +85,22 @@ class CommandSenderTest {
     }
 
     @Test
+    void shouldSendNoWriteOfARolledBackEpochUntilItIsAcquiredAgain(@TempDir Path directory) throws IOException {
+        synchronized (this) {
+            state.close();
+            state = new RegistryState(directory.resolve("restored"));
+        }
+        CoordinatorLease restoredLease = client.getLease();
+
+        assertThatThrownBy(() -> client.putDocument(1, "key", 0, "value"))
+                .isInstanceOf(RegistryUnavailableException.class)
+                .hasMessageContaining("rolled back");
+
+        assertThat(client.acquireEpoch(restoredLease, "active").epoch()).isOne();
+        assertThat(client.putDocument(1, "key", 0, "value").version()).isOne();
+    }
+
+    @Test
     void shouldNotPublishVerdictOfUnknownRun() {
         assertThatThrownBy(() -> client.publishVerdict(1, "absent", new byte[1]))
                 .hasMessageContaining("run/absent does not exist");
