@@ -42,6 +42,12 @@ class LabPageTest {
             tar -czf ../unlisted.tar.gz .
             echo 'files: [app, listed]' >>engine.yaml
             for format in gnu posix; do tar --format=$format --sort=name -czf ../$format.tar.gz -C .. second; done
+            for format in gnu posix; do
+              for index in {1..60}; do echo UNSENT | dd of=unlisted/sparse bs=16K seek=$index status=none; done
+              truncate --size=1M app/sparse-$format
+              tar --format=$format --sparse -czf ../sparse-$format.tar.gz .
+              rm app/sparse-$format
+            done
             echo _authToken=UNSENT01234567890123456789 >app/settings
             tar -czf ../key.tar.gz .
             printf 'urls: []\\ntoken: UNSENT' >app/settings
@@ -198,6 +204,8 @@ class LabPageTest {
         selectArchive(browser, "key.tar.gz", "#action-error", "appears to hold credentials");
         selectArchive(browser, "token.tar.gz", "#action-error", "lab token");
         selectArchive(browser, "client.tar.gz", "#action-error", "appears to hold credentials");
+        selectArchive(browser, "sparse-gnu.tar.gz", "#submit", "app/sparse-gnu");
+        selectArchive(browser, "sparse-posix.tar.gz", "#submit", "app/sparse-posix");
         selectArchive(browser, "posix.tar.gz", "#submit", "0/café", "Omitted", "app/.env");
         assertThat(browser.findElement("#action-error").isDisplayed()).isFalse();
         assertThat(browser.driver.executeScript("return uploads.join()"))

@@ -1,6 +1,7 @@
 // Reads a tar archive in the browser, so that the content of a file outside the build never leaves the machine.
 const BLOCK_BYTES = 512;
 const GZIP_SIGNATURE = "31,139";
+const PAX_RECORD = /^\d+ (path|linkpath|GNU\.sparse\.name|GNU\.sparse\.major)=(.*)$/gm;
 const ZEROS = new Blob([new Uint8Array(1 << 20)]);
 
 /**
@@ -19,21 +20,23 @@ export async function readEntries(file) {
       return entries;
     }
     const { type, size, path, linkpath } = parseHeader(header);
-    const contentOffset = offset + BLOCK_BYTES;
+    const contentOffset = offset + BLOCK_BYTES + (type === "S" ? await measureGnuSparseMap(tar.slice(offset)) : 0);
     offset = contentOffset + Math.ceil(size / BLOCK_BYTES) * BLOCK_BYTES;
     const content = tar.slice(contentOffset, offset);
     if (type === "L" || type === "K") {
       overrides[type === "L" ? "path" : "linkpath"] = decodeField(await readBytes(content), 0, size);
     } else if (type === "x" || type === "g") {
-      for (const [, key = "", value] of (await content.text()).matchAll(/^\d+ (path|linkpath)=(.*)$/gm)) {
+      for (const [, key = "", value] of (await content.text()).matchAll(PAX_RECORD)) {
         overrides[key] = value;
       }
     } else {
+      const entryPath = overrides["GNU.sparse.name"] ?? overrides.path ?? path;
+      const mapBytes = overrides["GNU.sparse.major"] === "1" ? await measurePaxSparseMap(content) : 0;
       entries.push({
-        path: normalizePath(overrides.path ?? path),
-        contentPath: normalizePath(type === "1" ? (overrides.linkpath ?? linkpath) : (overrides.path ?? path)),
-        headers: tar.slice(entryOffset, contentOffset),
-        content,
+        path: normalizePath(entryPath),
+        contentPath: normalizePath(type === "1" ? (overrides.linkpath ?? linkpath) : entryPath),
+        headers: tar.slice(entryOffset, contentOffset + mapBytes),
+        content: content.slice(mapBytes),
       });
       entryOffset = offset;
       overrides = {};
@@ -65,6 +68,32 @@ export function writeRedactedArchive(entries, keptPaths) {
     createZeros(2 * BLOCK_BYTES),
   ]);
   return new Response(tar.stream().pipeThrough(new CompressionStream("gzip"))).blob();
+}
+
+/**
+ * @param {Blob} entry a sparse file in the GNU format, from its header on
+ * @returns {Promise<number>} the size of the blocks that continue the header's sparse map
+ */
+async function measureGnuSparseMap(entry) {
+  let byteCount = 0;
+  // The offsets are those of the field "isextended", in the header and in a further block.
+  for (let offset = 482; (await readBytes(entry.slice(offset, offset + 1)))[0]; offset = byteCount + 504) {
+    byteCount += BLOCK_BYTES;
+  }
+  return byteCount;
+}
+
+/**
+ * @param {Blob} content starts with a line with the number of segments, and two lines for each
+ * @returns {Promise<number>} the size of the blocks that hold those lines
+ */
+async function measurePaxSparseMap(content) {
+  let byteCount = 0;
+  let lineCount = 1 + 2 * Number.parseInt(await content.slice(0, BLOCK_BYTES).text(), 10);
+  for (; lineCount > 0 && byteCount < content.size; byteCount += BLOCK_BYTES) {
+    lineCount -= (await content.slice(byteCount, byteCount + BLOCK_BYTES).text()).split("\n").length - 1;
+  }
+  return byteCount;
 }
 
 /**
