@@ -52,3 +52,13 @@ Guarding only the retried command would not do: a submission reads before it wri
 **Tests.** `LabRollbackTest.shouldUseANewerDiskAlthoughASubmissionWasPendingDuringTheRestore`, which failed before, and `CommandSenderTest`.
 
 **Cost.** One more read before a write after an outage of the whole shard. A new epoch that finds no lost receipt still writes.
+
+## A newer disk with a snapshot of 0.3.0
+
+**Found by** an independent test of the operator's tools. That one disk overwrote a restored registry that had since published a verdict, instead of becoming `registry-diverged`.
+
+**Cause.** Such a snapshot has no history, and only a later term contradicted it. A shorter branch with a lower term counted as its prefix.
+
+**Fix.** A history records the first entry that has a commit index. No snapshot of 0.3.0 can hold one, so such an entry within its range is a conflict (`LogHistoryTest`).
+
+**Cost.** One optional field in a snapshot. A branch that 0.3.0 itself wrote after a restore still cannot be told from a prefix of such a snapshot.

@@ -19,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitIndex a lower bound, except that it covers every entry of version 0.3.0 or earlier
  * @param lastWriteIndex an upper bound on the index of the last {@link Command.PutEntry}
+ * @param firstMarkedIndex the first entry that is known to have {@code HAS_COMMIT_INDEX}, or null
  */
-record LogHistory(List<Segment> segments, long lastIndex, long commitIndex, long lastWriteIndex) {
-    static final LogHistory EMPTY = new LogHistory(List.of(), -1, -1, -1);
+record LogHistory(
+        List<Segment> segments,
+        long lastIndex,
+        long commitIndex,
+        long lastWriteIndex,
+        @Nullable Long firstMarkedIndex) {
+    static final LogHistory EMPTY = new LogHistory(List.of(), -1, -1, -1, null);
 
     private static final int CALL_COUNTER_BITS = 24;
     /** Until version 0.3.0, a call id was only a counter. */
@@ -44,7 +50,7 @@ record LogHistory(List<Segment> segments, long lastIndex, long commitIndex, long
     /** The history of a snapshot that does not store one. */
     static LogHistory createUnknown(TermIndex lastEntry) {
         long index = lastEntry.getIndex();
-        return new LogHistory(List.of(new Segment(0, lastEntry.getTerm(), null)), index, index, index);
+        return new LogHistory(List.of(new Segment(0, lastEntry.getTerm(), null)), index, index, index, null);
     }
 
     /** Ratis stores a call id in each entry, which makes the leader's commit index durable without another fsync. */
@@ -64,12 +70,20 @@ record LogHistory(List<Segment> segments, long lastIndex, long commitIndex, long
         long committedIndex = (call.getCallId() & HAS_COMMIT_INDEX) == 0
                 ? entry.getIndex()
                 : (call.getCallId() ^ HAS_COMMIT_INDEX) >>> CALL_COUNTER_BITS;
-        return withEntry(
+        LogHistory history = withEntry(
                         entry.getTerm(),
                         entry.getIndex(),
                         leaderId,
                         RegistryStateMachine.decodeCommand(entry) instanceof Command.PutEntry)
                 .withCommitIndex(committedIndex);
+        return firstMarkedIndex != null || (call.getCallId() & HAS_COMMIT_INDEX) == 0
+                ? history
+                : new LogHistory(
+                        history.segments,
+                        history.lastIndex,
+                        history.commitIndex,
+                        history.lastWriteIndex,
+                        entry.getIndex());
     }
 
     LogHistory withEntry(long term, long index, String leaderId, boolean isWrite) {
@@ -83,11 +97,13 @@ record LogHistory(List<Segment> segments, long lastIndex, long commitIndex, long
                                 .toList(),
                 index,
                 commitIndex,
-                isWrite ? index : lastWriteIndex);
+                isWrite ? index : lastWriteIndex,
+                firstMarkedIndex);
     }
 
     LogHistory withCommitIndex(long index) {
-        return new LogHistory(segments, lastIndex, Math.clamp(index, commitIndex, lastIndex), lastWriteIndex);
+        return new LogHistory(
+                segments, lastIndex, Math.clamp(index, commitIndex, lastIndex), lastWriteIndex, firstMarkedIndex);
     }
 
     TermIndex getLastEntry() {
@@ -96,6 +112,22 @@ record LogHistory(List<Segment> segments, long lastIndex, long commitIndex, long
 
     /** Returns the first index at which the two logs are known to hold different entries. */
     OptionalLong findConflict(LogHistory other) {
+        return Stream.of(findSegmentConflict(other), findVersionConflict(other), other.findVersionConflict(this))
+                .flatMapToLong(OptionalLong::stream)
+                .min();
+    }
+
+    /** A snapshot without a history is of version 0.3.0 or earlier, and so holds no marked entry, whatever its term. */
+    private OptionalLong findVersionConflict(LogHistory other) {
+        return firstMarkedIndex != null
+                        && !other.segments.isEmpty()
+                        && other.segments.getFirst().leaderId() == null
+                        && firstMarkedIndex < other.getEndIndex(0)
+                ? OptionalLong.of(firstMarkedIndex)
+                : OptionalLong.empty();
+    }
+
+    private OptionalLong findSegmentConflict(LogHistory other) {
         int ownPosition = 0;
         int otherPosition = 0;
         for (long index = 0; index <= Math.min(lastIndex, other.lastIndex); ) {
