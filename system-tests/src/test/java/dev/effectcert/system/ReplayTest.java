@@ -25,27 +25,35 @@ class ReplayTest {
         Files.writeString(
                 directory.resolve("sample.yaml"),
                 "{extends: thorough, experiments: {pairsPerFault: 0, samplePercent: 1}}");
-        assertThat(readOutput(
-                        "run --engine reference:no-fencing --profile sample.yaml --seed 1 --cells 4 --output before",
-                        1))
-                .contains("replay before F1");
-        Finding finding = readVerdict(directory.resolve("before"))
-                .getResult(Requirement.SINGLE_EFFECT)
-                .findings()
-                .getFirst();
+        String summary = readOutput(
+                "run --engine reference:no-fencing --profile sample.yaml --seed 1 --cells 4 --output before", 1);
+        var verdict = readVerdict(directory.resolve("before"));
+        Finding finding =
+                verdict.getResult(Requirement.SINGLE_EFFECT).findings().getFirst();
+        // A fault of the load can hit the winner of a race, whose finding is then listed first.
+        var raceFindings = verdict.getResult(Requirement.EXCLUSIVE_CLAIM).findings();
+        String findingId = "F" + (raceFindings.size() + 1);
+        assertThat(finding.id()).isEqualTo(findingId);
+        assertThat(summary)
+                .contains(
+                        raceFindings.isEmpty()
+                                ? "replay before F1"
+                                : "explain before " + raceFindings.getFirst().step());
 
         assertThat(readOutput("verify before", 0)).contains("judge to the same verdict");
-        assertThat(readOutput("explain before F1", 0)).contains(finding.experiment(), "a REPEAT", "reached point 1");
+        assertThat(readOutput("explain before " + findingId, 0))
+                .contains(finding.experiment(), "a REPEAT", "reached point 1");
         assertThat(readOutput("export before", 0)).contains("\"cell\":" + finding.cell() + ",\"type\":\"Attempt\"");
         assertThat(directory.resolve("before/report.html"))
                 .content()
                 .contains(
-                        "replay before F1 --engine reference:no-fencing",
+                        "replay before " + findingId + " --engine reference:no-fencing",
                         "title=\"" + finding.experiment() + ": violation",
                         "mark repeat");
 
-        assertThat(readOutput("replay before F1 --output again", 1)).contains("repeated-effect", "The same build");
-        assertThat(readOutput("replay before F1 --engine reference --output after", 0))
+        assertThat(readOutput("replay before " + findingId + " --output again", 1))
+                .contains("repeated-effect", "The same build");
+        assertThat(readOutput("replay before " + findingId + " --engine reference --output after", 0))
                 .contains("A different build");
         assertThat(readVerdict(directory.resolve("after"))
                         .getResult(Requirement.RACE_PROVEN)
