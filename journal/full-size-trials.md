@@ -9,3 +9,4 @@ All but the first kind ran without enumerated experiments, and the slow shard an
 | | `scripts/run-with-slow-shards 1 1.5 0.5` | 32, shared with builds | `pass`: 2,000,000 effects in 2,000,324 attempts, but only 22,600 effects a second on average |
 | | `effectively-once-rare-rerun` | 32, shared | `fail`, with one finding among 225 repeats |
 | | `late-redelivery-4m` | 8 | `fail`. The first finding followed 258 s of silence |
+| cdf7461a | `scripts/run-with-slow-shards 1 1.5 0.5` | 32, shared with builds | `pass`: 2,000,000 effects in 2,000,645 attempts, at about 39,000 effects a second on average |

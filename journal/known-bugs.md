@@ -37,13 +37,13 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 | L11 | Fixed | `CoordinatorTakeoverTest`, `RegistryFaultTest`, `ArchiveStoreTest` | [registry-timeout-kills-engine](bug-registry-timeout-kills-engine.md), [unreachable-log-position](bug-unreachable-log-position.md), [archive-deletion-and-repair](bug-archive-deletion-and-repair.md) |
 | L12 | Fixed | `ExperimentJudgeTest`, `ExperimentSchedulerTest` | [lost-cells-blamed-on-lab](bug-lost-cells-blamed-on-lab.md) |
 | L13 | Fixed, except the moved client file, which is the documented way to replace a token | `RunDirectoryTest`, `ManifestsTest`, `Http2HeaderTableTest`, `RunComparisonTest` | [start-failure-quotes-secrets](bug-start-failure-quotes-secrets.md), [redis-sync-overridden](bug-redis-sync-overridden.md), [hpack-desynchronized](bug-hpack-desynchronized.md), [compare-order](bug-compare-order.md), [moved-client-file](bug-moved-client-file.md) |
-| L14 | One cause is fixed; that it was the one in CI is an inference. The tests were not run on 2 cores as non-root | `ElectionTimeoutsTest` | [first-election-on-slow-disks](bug-first-election-on-slow-disks.md) |
+| L14 | One cause is fixed; that it was the one in CI is an inference. On cdf7461a, as non-root on 2 cores, only [`ReplayTest`](bug-replay-test-assumes-first-finding.md) failed | `ElectionTimeoutsTest` | [first-election-on-slow-disks](bug-first-election-on-slow-disks.md) |
 | L15, L16 | Refuted as errors of the judge. `quick` does not stage their triggers |  | [long-history-rerun](bug-long-history-rerun.md) |
 | L17 | Fixed | The variant `effectively-once-stale-start-time` | [slow-recovered-step](bug-slow-recovered-step.md) |
 | J1, D1 | Inherent: with a skew of a whole lease, unmodified db-scheduler leaves the same records | `ActionsTest.knownIssue*` | [host-clock-leases](bug-host-clock-leases.md) |
 | J2, D2 | Fixed | The variant `rerun-after-close` | [dropped-ack](bug-dropped-ack.md) |
 | J3, J24, D4 | Four classes are fixed. Of the 203 histories that still pass, 69 have a correct twin with the same records. No class of the other 134 was found that the records separate; about 20 were read | `TwinTest`, `LeaseSimulationTest.knownIssue*` | [violations-beside-a-fault](bug-violations-beside-a-fault.md) |
-| J4, D3 | It needs a fresh blind set. On an early commit of 0.4.0 and seed 1, 41 engines of the two sets ran: all 31 broken ones failed, 9 correct ones passed, and `correct-at-most-once` was blocked (J37). On 83f07fce, the other 28 broken ones but `host-clock-leases` failed, and one more correct one passed |  |  |
+| J4, D3 | It needs a fresh blind set. On an early commit of 0.4.0 and seed 1, 41 engines of the two sets ran: all 31 broken ones failed, 9 correct ones passed, and `correct-at-most-once` was blocked (J37). On 83f07fce, the other 28 broken ones but `host-clock-leases` failed, and one more correct one passed. On cdf7461a, all 50 broken ones that ran failed, 17 correct ones passed, and `correct-at-most-once` was blocked |  |  |
 | J5, D5, J20, J23 | DBOS's bug was forced, and repeated no step. An untested drain is inherent: twins were run. The contract permits skipped ticks | `ExperimentJudgeTest.knownIssue*` | [outside-the-contract](bug-outside-the-contract.md) |
 | J6, D6, D38 | Partly fixed. A repeat on a dropped agent fails if its records rule out every excuse. One just before the agent's loss has a correct twin, and stays `runner_blocked` | `DroppedAgentTest` | [repeat-on-cell-agent](bug-repeat-on-cell-agent.md) |
 | J7, D29 | Fixed by a longer sequence; shown in one filtered run |  | [undetermined-repeats](bug-undetermined-repeats.md) |
@@ -104,12 +104,13 @@ their own `bug-*.md` file. Expected outcomes are model-labelled.
 None has been examined further. Most come from reading.
 
 - A host that answers 404 on a store error satisfies the probe. With several agents, a restart of one agent's quiet window does not repeat the connection probes of the services' agent.
-- A coordinator whose fsync alone hangs probably keeps its lease. A healthy agent that is cut off from the witnesses may receive every rerun.
-- An agent that is lost just after committing the seal may give a `pass` with an `abortCause`. A brief cut between agents, with a short `startTimeout`, may give `engine-not-started`.
-- With coordinators and clients left running through a restore, the newer disk was twice `registry-diverged`, so a write probably precedes the detection.
-- `verify` may not say that a certification of 0.3.0 no longer certifies, and the text of `status` never shows `certified`. A cancellation during the installation gave a misleading warning about logs once.
-- The lab page refused a valid sparse pax archive as corrupt. The Java SDK closes the connection instead of answering 500 if a host throws an undeclared checked exception.
-- A failed `pg_try_advisory_lock` counts as held. A stale connection to a crashed peer leaves no doubt. `TakeoverAttempts` may pass an engine that never replaces host 0.
+- A branch that 0.3.0 itself wrote after a restore cannot be told from a prefix of a newer disk's snapshot of 0.3.0. Later snapshots inherit that unknown history.
+- A brief cut between agents, with a short `startTimeout`, may give `engine-not-started`.
+- The manual's steps to replace a token omit copying `token-digests.json` to other machines. A tunnel's delay that holds back the frame that ends a pause is probably not recorded.
+- A cancellation during the installation gave a misleading warning about logs once.
+- The Java SDK closes the connection if a host throws an `Error`. The deletion of a schedule gets no faults.
+- After a takeover, a small run may overtake a waiting one. A pause of the only coordinator during the export may exceed the timeout of the witness.
+- `TakeoverAttempts` may pass an engine that never replaces host 0.
 - A pause of a host agent for 25 s was reported as a stall of 50 s. On a saturated machine, one witness fault in each shard twice dropped an agent that holds only cells.
 - A run with lost reports but intact evidence can probably be neither fetched nor purged from the command line.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.
