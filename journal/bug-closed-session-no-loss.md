@@ -159,3 +159,6 @@ Only scripts show it. A real engine that runs its step again when its session ti
 
 **Open.** A granted, unrelated lock still hides one in a function. `SELECT claim(id)` can lock on its own connection, or assign the step to the host whose session holds the other lock, and the bytes are the same.
 Taking the first reading would excuse a broken engine's repeat by the close of a pooled connection, so the block stays. This is an argument: no fix was built.
+
+**Regression, by a second reading; not run, and open.** `SessionState` now misses a held lock in three cases: an unconditional unlock after a refused lock lowers the count; a query can lock and return no row; and
+`SELECT pg_try_advisory_lock(7) AND EXISTS(...)` can be false with the lock granted.

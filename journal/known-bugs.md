@@ -110,7 +110,7 @@ None has been examined further. Most come from reading.
 - A cancellation during the installation gave a misleading warning about logs once.
 - The Java SDK closes the connection if a host throws an `Error`. The deletion of a schedule gets no faults.
 - After a takeover, a small run may overtake a waiting one. A pause of the only coordinator during the export may exceed the timeout of the witness.
-- `TakeoverAttempts` may pass an engine that never replaces host 0.
+- A refused `GET_LOCK` in a prepared statement counts as held. A call from before a restore that is answered after its epoch was issued again blocks that epoch.
 - A pause of a host agent for 25 s was reported as a stall of 50 s. On a saturated machine, one witness fault in each shard twice dropped an agent that holds only cells.
 - A run with lost reports but intact evidence can probably be neither fetched nor purged from the command line.
 - Two slow disks of the first shard stop admission; that is beyond the promise of one failure.
