@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param files the files and directories that make up the build, relative to the manifest's directory
  * @param ownership null stands for {@code lease}, so that a stored manifest without the key keeps its bytes and digest
+ * @param claimsAhead whether an executor may claim a step before its timer, signal or tick is due; null if undeclared
  */
 public record Manifest(
         String name,
         @Nullable String version,
         Guarantee guarantee,
         @Nullable OwnershipKind ownership,
+        @Nullable Boolean claimsAhead,
         List<String> files,
         List<Capability> capabilities,
         Timings timings,
@@ -31,6 +33,20 @@ public record Manifest(
             HostSpec host,
             List<ServiceSpec> services) {
         this(name, version, guarantee, null, files, capabilities, timings, host, services);
+    }
+
+    /** Creates a manifest without {@code claimsAhead}. */
+    public Manifest(
+            String name,
+            @Nullable String version,
+            Guarantee guarantee,
+            @Nullable OwnershipKind ownership,
+            List<String> files,
+            List<Capability> capabilities,
+            Timings timings,
+            HostSpec host,
+            List<ServiceSpec> services) {
+        this(name, version, guarantee, ownership, null, files, capabilities, timings, host, services);
     }
 
     public boolean hasConnectionOwnership() {

@@ -63,6 +63,21 @@ final class ManifestValidator {
         if (timings.stepTimeout() != null) {
             checks.requireRange("timings.stepTimeout", timings.stepTimeout(), Duration.ofMillis(1), MAX_STEP_TIMEOUT);
         }
+        if (timings.sessionTimeout() != null) {
+            checks.require(manifest.hasConnectionOwnership(), "timings.sessionTimeout", "needs ownership: connection");
+            checks.requireRange(
+                    "timings.sessionTimeout",
+                    timings.sessionTimeout(),
+                    Duration.ofMillis(1),
+                    timings.recoveryDeadline());
+        }
+        if (timings.clockSkewTolerance() != null) {
+            checks.requireRange(
+                    "timings.clockSkewTolerance",
+                    timings.clockSkewTolerance(),
+                    Duration.ofMillis(1),
+                    Duration.ofDays(1));
+        }
         checks.require(
                 manifest.services().size() <= MAX_SERVICES,
                 "services",

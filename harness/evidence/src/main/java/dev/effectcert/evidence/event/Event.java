@@ -2,4 +2,12 @@ package dev.effectcert.evidence.event;
 
 /** What an agent observed. Steps, workflows, races, scenarios and faults are named by their indexes in the plan. */
 public sealed interface Event
-        permits DeliveryEvent, ClaimEvent, FaultEvent, HostEvent, WorkflowEvent, RunEvent, CellEvent, ExperimentEvent {}
+        permits DeliveryEvent,
+                ClaimEvent,
+                FaultEvent,
+                HostEvent,
+                LinkEvent,
+                WorkflowEvent,
+                RunEvent,
+                CellEvent,
+                ExperimentEvent {}

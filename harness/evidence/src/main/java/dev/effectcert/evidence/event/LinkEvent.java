@@ -1,0 +1,53 @@
+package dev.effectcert.evidence.event;
+
+import dev.effectcert.plan.NodeId;
+
+/** What the proxy saw of a host's connections. These records do not say what a connection held. */
+public sealed interface LinkEvent extends Event {
+    /**
+     * A connection that {@code sender} had opened to {@code target} has ended, or was refused. Ends that are part of
+     * normal operation have no record:
+     *
+     * <ul>
+     *   <li>any end after the exit of {@code sender};
+     *   <li>an end that directly follows the connection's only exchange, or a request that gets no reply by design;
+     *   <li>under lease ownership, an end by the host, and an {@link Initiator#ANNOUNCEMENT}.
+     * </ul>
+     *
+     * @param claimLink whether it carried only claims, and so no renewal and no completion write
+     * @param request the shape of its latest unanswered request, or else of its latest one; empty if it had none
+     * @param ageNs for how long it had been open
+     */
+    record ConnectionEnded(
+            Sender sender,
+            NodeId target,
+            boolean claimLink,
+            Initiator initiator,
+            RequestState requestState,
+            String request,
+            long ageNs)
+            implements LinkEvent {}
+
+    /** An experiment has begun to hold a message. Its release is a {@link HostEvent.MessageHeld}. */
+    record MessageHoldStarted(Sender sender, String shape, boolean fromHost, boolean idleTraffic)
+            implements LinkEvent {}
+
+    enum Initiator {
+        HOST,
+        /** The target closed, reset or refused it, or sent an error or a message unasked upon which the host closed it. */
+        TARGET,
+        /** A reply that succeeded announced the end, so the host knows of it and no request has failed. */
+        ANNOUNCEMENT,
+        /** A fault of the proxy reset it. */
+        HARNESS
+    }
+
+    enum RequestState {
+        /** The host need not notice the end, so the connection can stay in its pool. */
+        IDLE,
+        /** It was refused, a message on it was dropped, or a framed request was unanswered or answered with the end. */
+        PENDING,
+        /** In an unframed protocol, no reply had followed the host's last data. */
+        UNKNOWN
+    }
+}
