@@ -27,7 +27,7 @@ SEEDS = itertools.count(1)
 # The closing brace leaves out the variants that need an experiment.
 EXPECTATIONS = re.findall(
     r'engine: "?([\w:-]+)"?, outcome: (\w+)(?:, requirement: ([\w-]+), reason: ([\w-]+))?}',
-    (HOME / "engines/variants/selftest/expectations.yaml").read_text(),
+    (HOME / "engines/variants/selftest/expectations/core.yaml").read_text(),
 )
 
 

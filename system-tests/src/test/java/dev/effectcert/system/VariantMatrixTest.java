@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.effectcert.protocol.config.YamlFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,12 +24,15 @@ class VariantMatrixTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    static List<String> listVariants() {
-        Path expectations = CommandProcess.LAUNCHER.resolveSibling("engines/variants/selftest/expectations.yaml");
-        return YamlFiles.readTree(expectations).findValuesAsText("engine").stream()
-                .filter(engine -> engine.startsWith(VARIANT_PREFIX))
-                .map(engine -> engine.substring(VARIANT_PREFIX.length()))
-                .toList();
+    static List<String> listVariants() throws IOException {
+        Path expectations = CommandProcess.LAUNCHER.resolveSibling("engines/variants/selftest/expectations");
+        try (Stream<Path> files = Files.list(expectations)) {
+            return files.sorted()
+                    .flatMap(file -> YamlFiles.readTree(file).findValuesAsText("engine").stream())
+                    .filter(engine -> engine.startsWith(VARIANT_PREFIX))
+                    .map(engine -> engine.substring(VARIANT_PREFIX.length()))
+                    .toList();
+        }
     }
 
     @ParameterizedTest

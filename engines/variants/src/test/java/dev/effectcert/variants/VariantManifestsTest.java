@@ -48,8 +48,10 @@ class VariantManifestsTest {
         listVariants().stream()
                 .filter(name -> !name.equals("late-redelivery-4m") && !name.endsWith("paged-recovery"))
                 .forEach(name -> expected.add("reference:" + name));
-        assertThat(YamlFiles.readTree(Path.of("selftest/expectations.yaml")).findValuesAsText("engine"))
-                .containsExactlyInAnyOrderElementsOf(expected);
+        try (Stream<Path> files = Files.list(Path.of("selftest/expectations"))) {
+            assertThat(files.flatMap(file -> YamlFiles.readTree(file).findValuesAsText("engine").stream()))
+                    .containsExactlyInAnyOrderElementsOf(expected);
+        }
     }
 
     private static List<String> listVariants() throws IOException {

@@ -7,8 +7,11 @@ import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param engine a value of {@code --engine}
  * @param requirement the requirement that must have {@code reason}; both are absent for a pass
- * @param experiment for a defect that only an experiment shows, the file of that experiment, relative to the expectations
+ * @param experiment for a defect that only an experiment shows, the file of that experiment, relative to {@code selftest/}
  */
 record Expectation(
         String engine,
@@ -26,7 +29,17 @@ record Expectation(
         @Nullable String experiment) {
     private record ExpectationFile(List<Expectation> engines) {}
 
-    static List<Expectation> loadFile(Path file) {
+    /** Returns the entries of every {@code *.yaml} file in {@code directory}, in the order of the file names. */
+    static List<Expectation> loadDirectory(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(".yaml"))
+                    .sorted()
+                    .flatMap(file -> loadFile(file).stream())
+                    .toList();
+        }
+    }
+
+    private static List<Expectation> loadFile(Path file) {
         List<Expectation> expectations = YamlFiles.bindTree(
                         file.toString(), YamlFiles.readTree(file), ExpectationFile.class)
                 .engines();

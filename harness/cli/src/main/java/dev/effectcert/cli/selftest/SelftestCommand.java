@@ -105,8 +105,9 @@ public final class SelftestCommand implements Callable<Integer> {
         }
     }
 
-    private List<Expectation> selectExpectations() {
-        List<Expectation> expectations = Expectation.loadFile(getExpectationsFile());
+    private List<Expectation> selectExpectations() throws IOException {
+        List<Expectation> expectations =
+                Expectation.loadDirectory(getSelftestDirectory().resolve("expectations"));
         List<String> names = expectations.stream().map(Expectation::getName).toList();
         for (String variant : variants) {
             new FieldChecks("selftest")
@@ -131,7 +132,7 @@ public final class SelftestCommand implements Callable<Integer> {
 
     private static Optional<Experiment> loadExperiment(Expectation expectation) {
         return Optional.ofNullable(expectation.experiment())
-                .map(getExpectationsFile()::resolveSibling)
+                .map(getSelftestDirectory()::resolve)
                 .map(file -> Json.decode(Uncheck.apply(Files::readAllBytes, file), Experiment.class));
     }
 
@@ -155,8 +156,8 @@ public final class SelftestCommand implements Callable<Integer> {
         }
     }
 
-    private static Path getExpectationsFile() {
-        return Installation.getEnginesDirectory().resolve("variants/selftest/expectations.yaml");
+    private static Path getSelftestDirectory() {
+        return Installation.getEnginesDirectory().resolve("variants/selftest");
     }
 
     private RunResult runEngine(Expectation expectation, long seed, Path directory)
