@@ -21,7 +21,7 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.ExperimentResult;
-import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;

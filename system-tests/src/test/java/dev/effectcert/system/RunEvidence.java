@@ -14,7 +14,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.ExperimentResult;
-import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

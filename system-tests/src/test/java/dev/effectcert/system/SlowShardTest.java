@@ -19,7 +19,7 @@ import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
-import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

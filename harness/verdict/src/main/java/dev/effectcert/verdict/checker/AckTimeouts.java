@@ -8,11 +8,11 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.manifest.Timings;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.history.Clocks;
-import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.text.Messages;
+import dev.effectcert.verdict.timeline.Clocks;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.List;
 import java.util.Optional;
 

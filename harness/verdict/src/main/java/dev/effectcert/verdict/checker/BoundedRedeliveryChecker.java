@@ -2,7 +2,7 @@ package dev.effectcert.verdict.checker;
 
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
-import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.Optional;
 
 /**

@@ -11,9 +11,9 @@ import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.Verdict.DetectionPower.Shares;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
-import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -117,7 +117,7 @@ final class DetectionPowerChecker implements Checker {
             long timeNs = history.clocks().estimateTimeNs(origin, agent) + delayNs;
             if (sender.host() != original.sender().host()
                     && history.incarnations().getLifetime(sender).containsTime(timeNs)
-                    && history.disturbances()
+                    && history.processFacts()
                             .streamForHost(sender.host(), agent)
                             .noneMatch(fault ->
                                     !fault.kind().isNoise() && fault.period().containsTime(timeNs))) {

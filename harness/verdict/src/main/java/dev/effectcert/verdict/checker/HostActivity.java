@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
-import dev.effectcert.verdict.history.TimeRange;
+import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 
 /** Tells whether the harness may have kept a host from behaving as its manifest declares. */
 final class HostActivity {
@@ -17,7 +17,7 @@ final class HostActivity {
         int agent = start.getAgent();
         TimeRange period = new TimeRange(
                 start.timeNs() + 1, history.clocks().convertTime(end, agent).maxNs());
-        return history.disturbances()
+        return history.processFacts()
                 .streamForHost(host, agent)
                 .filter(disturbance -> !disturbance.kind().isNoise())
                 .anyMatch(disturbance -> history.clocks()

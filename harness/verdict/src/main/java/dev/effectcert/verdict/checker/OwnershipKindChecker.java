@@ -9,12 +9,12 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.history.Clocks;
-import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
-import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.text.Messages;
+import dev.effectcert.verdict.timeline.Clocks;
+import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +97,7 @@ final class OwnershipKindChecker implements Checker {
 
     /** A broker closes the connection of a consumer that misses its heartbeats. */
     private boolean hasLostConnection(Recorded<GateEntered> ownerEntry, Recorded<?> takeover) {
-        return history.links()
+        return history.linkFacts()
                 .hasProvenClosure(
                         ownerEntry.event().sender(),
                         new TimeRange(

@@ -16,11 +16,11 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
-import dev.effectcert.verdict.history.RunLog;
-import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.text.Messages;
+import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.RunLog;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +91,7 @@ record QuietWindow(RunHistory history) {
                                 deadline.timeNs()
                                         - history.plan().getQuietWindow().toNanos(),
                                 deadline.timeNs()))
-                && history.disturbances()
+                && history.processFacts()
                         .streamServiceOutages()
                         .noneMatch(outage ->
                                 outage.agent() == agent && outage.period().overlapsRange(overdue));

@@ -7,7 +7,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Race;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -9,13 +9,13 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Timings;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.history.Clocks;
-import dev.effectcert.verdict.history.Disturbance;
-import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
-import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.text.Messages;
+import dev.effectcert.verdict.timeline.Clocks;
+import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,10 +37,10 @@ final class ResendAnalysis {
     private final StepRecords step;
     private final Timings timings;
     private final long limitNs;
-    private final Predicate<Disturbance.Kind> isExcuse;
+    private final Predicate<Fact.Kind> isExcuse;
 
     /** Only a disturbance whose kind satisfies {@code isExcuse} can delay a resend. */
-    ResendAnalysis(RunHistory history, StepRecords step, Predicate<Disturbance.Kind> isExcuse) {
+    ResendAnalysis(RunHistory history, StepRecords step, Predicate<Fact.Kind> isExcuse) {
         this.isExcuse = isExcuse;
         this.history = history;
         this.step = step;
@@ -88,7 +88,7 @@ final class ResendAnalysis {
     private Optional<Finding> checkDelivery(List<Recorded<Attempt>> attempts) {
         int agent = attempts.getFirst().getAgent();
         Sender sender = attempts.getFirst().event().sender();
-        List<TimeRange> disturbed = convertPeriods(history.disturbances().streamForHost(sender.host(), agent), agent);
+        List<TimeRange> disturbed = convertPeriods(history.processFacts().streamForHost(sender.host(), agent), agent);
         Set<RecordId> anomalies = step.indexAckAnomalies().keySet();
         // A disturbance near an attempt can make its sender time out on an ack that the gateway sent promptly.
         Predicate<Recorded<Attempt>> isAcked = attempt -> !anomalies.contains(attempt.id())
@@ -153,14 +153,14 @@ final class ResendAnalysis {
     private List<TimeRange> listDelays(Recorded<Attempt> previous, Recorded<Attempt> resend) {
         int agent = resend.getAgent();
         List<TimeRange> delays = new ArrayList<>(convertPeriods(step.listHolds().stream(), agent));
-        delays.addAll(convertPeriods(history.disturbances().streamCanaryLapses(agent), agent));
+        delays.addAll(convertPeriods(history.processFacts().streamCanaryLapses(agent), agent));
         for (Recorded<Attempt> attempt : List.of(previous, resend)) {
             int host = attempt.event().sender().host();
-            delays.addAll(convertPeriods(history.disturbances().streamForHost(host, attempt.getAgent()), agent));
+            delays.addAll(convertPeriods(history.processFacts().streamForHost(host, attempt.getAgent()), agent));
             delays.addAll(convertPeriods(
-                    history.links()
+                    history.linkFacts()
                             .streamForSender(attempt.event().sender())
-                            .filter(delay -> delay.kind() != Disturbance.Kind.UNMEASURED_SERVICE),
+                            .filter(delay -> delay.kind() != Fact.Kind.UNMEASURED_SERVICE),
                     agent));
             history.streams()
                     .listSlowAckPeriods(host)
@@ -169,7 +169,7 @@ final class ResendAnalysis {
         return delays;
     }
 
-    private List<TimeRange> convertPeriods(Stream<Disturbance> disturbances, int agent) {
+    private List<TimeRange> convertPeriods(Stream<Fact> disturbances, int agent) {
         return disturbances
                 .filter(disturbance -> isExcuse.test(disturbance.kind()))
                 .map(disturbance -> clocks.convertRange(disturbance.period(), disturbance.agent(), agent))

@@ -8,14 +8,14 @@ import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.classifier.ownership.EngineTimeouts;
-import dev.effectcert.verdict.history.Clocks;
-import dev.effectcert.verdict.history.Disturbance;
-import dev.effectcert.verdict.history.Disturbance.Kind;
-import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.facts.Fact;
+import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
-import dev.effectcert.verdict.history.TimeRange;
+import dev.effectcert.verdict.model.EngineTimeouts;
+import dev.effectcert.verdict.timeline.Clocks;
+import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,7 +43,7 @@ final class DeliveryFailures {
     private final EngineTimeouts timeouts;
     private final StepRecords step;
     private final Recorded<?> completion;
-    private final Map<RecordId, Disturbance> anomalies;
+    private final Map<RecordId, Fact> anomalies;
     private final int minFailureCount;
 
     DeliveryFailures(RunHistory history, EngineTimeouts timeouts, StepRecords step, Recorded<?> completion) {
@@ -70,7 +70,7 @@ final class DeliveryFailures {
      * @param senders the hosts that can have tried to send an attempt that left no record
      */
     Optional<Reason> findDoubt(Recorded<?> opening, @Nullable StepRecords previous, Collection<Sender> senders) {
-        List<Disturbance> workflowWaits = new ArrayList<>(anomalies.values());
+        List<Fact> workflowWaits = new ArrayList<>(anomalies.values());
         if (previous != null) {
             workflowWaits.addAll(previous.indexAckAnomalies().values());
         }
@@ -136,11 +136,11 @@ final class DeliveryFailures {
     }
 
     private boolean mayLackAck(Recorded<Attempt> attempt, Predicate<Kind> isDelay) {
-        Stream<Disturbance> delays = Stream.concat(
+        Stream<Fact> delays = Stream.concat(
                 Stream.ofNullable(anomalies.get(attempt.id())),
                 streamDisturbances(attempt.event().sender(), isDelay));
         TimeRange reach = new TimeRange(attempt.timeNs(), attempt.timeNs()).addMargin(timeouts.stallNs());
-        long delayNs = Disturbance.mergePeriods(delays).stream()
+        long delayNs = Fact.mergePeriods(delays).stream()
                 .filter(reach::overlapsRange)
                 .mapToLong(TimeRange::getLengthNs)
                 .sum();
@@ -159,7 +159,7 @@ final class DeliveryFailures {
     }
 
     /** An attempt can time out before a stalled gateway accepts it, or in its host's queue behind those of other workflows. */
-    private long countUnrecordedAttempts(Sender sender, Recorded<?> opening, List<Disturbance> workflowWaits) {
+    private long countUnrecordedAttempts(Sender sender, Recorded<?> opening, List<Fact> workflowWaits) {
         int agent = history.incarnations().getAgent(sender);
         TimeRange window = new TimeRange(
                         clocks.convertTime(opening, agent).minNs(),
@@ -181,12 +181,12 @@ final class DeliveryFailures {
     }
 
     /** Streams those that are on the clock of the agent of {@code sender}. */
-    private Stream<Disturbance> streamDisturbances(Sender sender, Predicate<Kind> isSelected) {
+    private Stream<Fact> streamDisturbances(Sender sender, Predicate<Kind> isSelected) {
         int agent = history.incarnations().getAgent(sender);
         return Stream.of(
-                        history.disturbances().streamForHost(sender.host(), agent),
-                        history.disturbances().streamCanaryLapses(agent),
-                        history.links().streamForSender(sender))
+                        history.processFacts().streamForHost(sender.host(), agent),
+                        history.processFacts().streamCanaryLapses(agent),
+                        history.linkFacts().streamForSender(sender))
                 .flatMap(disturbances -> disturbances)
                 .filter(cause -> isSelected.test(cause.kind()) && cause.agent() == agent)
                 .filter(cause -> cause.sender() == null || sender.equals(cause.sender()));
@@ -197,6 +197,6 @@ final class DeliveryFailures {
     }
 
     private long getRecordDelayNs() {
-        return timeouts.stallNs() / Disturbance.RECORD_DELAY_DIVISOR;
+        return timeouts.stallNs() / Fact.RECORD_DELAY_DIVISOR;
     }
 }

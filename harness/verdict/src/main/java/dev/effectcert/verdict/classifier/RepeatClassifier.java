@@ -7,18 +7,18 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.classifier.ownership.Certainty;
-import dev.effectcert.verdict.classifier.ownership.EngineTimeouts;
-import dev.effectcert.verdict.classifier.ownership.EngineTraits;
-import dev.effectcert.verdict.classifier.ownership.LossMatcher;
-import dev.effectcert.verdict.classifier.ownership.Match;
-import dev.effectcert.verdict.history.Clocks;
+import dev.effectcert.verdict.facts.Certainty;
 import dev.effectcert.verdict.history.Execution;
-import dev.effectcert.verdict.history.Recorded;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
-import dev.effectcert.verdict.history.TimeRange;
+import dev.effectcert.verdict.model.EngineTimeouts;
+import dev.effectcert.verdict.model.EngineTraits;
+import dev.effectcert.verdict.model.LossMatcher;
+import dev.effectcert.verdict.model.Match;
 import dev.effectcert.verdict.text.Messages;
+import dev.effectcert.verdict.timeline.Clocks;
+import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -129,7 +129,7 @@ public final class RepeatClassifier {
 
     private boolean hasFaultInBody(Execution execution) {
         Recorded<Attempt> attempt = execution.attempts().getFirst();
-        return history.disturbances()
+        return history.processFacts()
                 .streamForHost(attempt.event().sender().host(), attempt.getAgent())
                 .anyMatch(fault -> !fault.kind().isNoise()
                         && fault.period()

@@ -4,7 +4,7 @@ import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.protocol.manifest.Timings;
-import dev.effectcert.verdict.history.TimeRange;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

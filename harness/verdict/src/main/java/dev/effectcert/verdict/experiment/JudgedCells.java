@@ -10,7 +10,7 @@ import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.checker.RecoveryTallies;
-import dev.effectcert.verdict.history.Recorded;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

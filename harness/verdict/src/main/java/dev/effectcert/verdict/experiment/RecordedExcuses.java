@@ -14,7 +14,7 @@ import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
-import dev.effectcert.verdict.history.TimeRange;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.history;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.List;
 
 /**

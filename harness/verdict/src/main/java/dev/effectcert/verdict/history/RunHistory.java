@@ -7,6 +7,13 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.facts.ClaimBounds;
+import dev.effectcert.verdict.facts.LinkFacts;
+import dev.effectcert.verdict.facts.ProcessFacts;
+import dev.effectcert.verdict.timeline.Clocks;
+import dev.effectcert.verdict.timeline.Incarnations;
+import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.RunLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -22,8 +29,8 @@ public record RunHistory(
         RunLog log,
         Clocks clocks,
         Incarnations incarnations,
-        Disturbances disturbances,
-        LinkDisturbances links) {
+        ProcessFacts processFacts,
+        LinkFacts linkFacts) {
 
     /** Reads all streams in parallel. */
     public static RunHistory scanEvidence(EvidenceSource source, Plan plan) {
@@ -35,7 +42,7 @@ public record RunHistory(
         steps.indexSteps();
         RunLog log = new RunLog(streams.getRunRecords());
         Clocks clocks = new Clocks(log.listEvents(ClockMarker.class));
-        Disturbances disturbances = new Disturbances(plan, log);
+        ProcessFacts disturbances = new ProcessFacts(plan, log);
         return new RunHistory(
                 run,
                 plan,
@@ -47,7 +54,7 @@ public record RunHistory(
                 clocks,
                 new Incarnations(run, plan, log),
                 disturbances,
-                new LinkDisturbances(plan, log, clocks, disturbances));
+                new LinkFacts(plan, log, clocks, disturbances));
     }
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {

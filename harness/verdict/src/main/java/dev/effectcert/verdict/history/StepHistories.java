@@ -26,6 +26,13 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.verdict.facts.Fact;
+import dev.effectcert.verdict.facts.LinkFacts;
+import dev.effectcert.verdict.facts.ProcessFacts;
+import dev.effectcert.verdict.timeline.Clocks;
+import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.RunLog;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -48,8 +55,8 @@ public final class StepHistories {
     private final Plan plan;
     private final RunLog log;
     private final Clocks clocks;
-    private final Disturbances disturbances;
-    private final LinkDisturbances links;
+    private final ProcessFacts disturbances;
+    private final LinkFacts links;
     private final Map<RecordId, EvidenceRecord> recordsById = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByStep = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByWorkflow = new HashMap<>();
@@ -59,8 +66,8 @@ public final class StepHistories {
         this.plan = plan;
         log = new RunLog(records);
         clocks = new Clocks(log.listEvents(ClockMarker.class));
-        disturbances = new Disturbances(plan, log);
-        links = new LinkDisturbances(plan, log, clocks, disturbances);
+        disturbances = new ProcessFacts(plan, log);
+        links = new LinkFacts(plan, log, clocks, disturbances);
         for (EvidenceRecord record : records) {
             int step = record.getStep();
             if (step >= 0) {
@@ -162,7 +169,7 @@ public final class StepHistories {
                 .toList();
     }
 
-    private Stream<Disturbance> streamDisturbances(Sender sender, int agent) {
+    private Stream<Fact> streamDisturbances(Sender sender, int agent) {
         return Stream.concat(disturbances.streamForHost(sender.host(), agent), links.streamForSender(sender));
     }
 

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.verdict.history.StepTable.IdKind;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

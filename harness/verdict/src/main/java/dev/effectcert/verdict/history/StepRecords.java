@@ -13,7 +13,9 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.verdict.history.Disturbance.Kind;
+import dev.effectcert.verdict.facts.Fact;
+import dev.effectcert.verdict.facts.Fact.Kind;
+import dev.effectcert.verdict.timeline.Recorded;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +42,7 @@ public final class StepRecords {
     private final List<Recorded<?>> dependentStarts;
     private final List<Execution> executions;
     private final StepIds ids;
-    private final List<Disturbance> holds;
+    private final List<Fact> holds;
 
     // An engine in a loop can give a step any number of records, so no query about one of them scans the others.
     private final Map<String, List<Recorded<Attempt>>> attemptsByExecution;
@@ -218,12 +220,12 @@ public final class StepRecords {
     }
 
     /** Lists the periods in which the harness could hold an executor of this step: its claims and its gate. */
-    public List<Disturbance> listHolds() {
+    public List<Fact> listHolds() {
         return holds;
     }
 
-    private List<Disturbance> findHolds() {
-        List<Disturbance> holds = new ArrayList<>();
+    private List<Fact> findHolds() {
+        List<Fact> holds = new ArrayList<>();
         for (Recorded<GateOpened> opening : listEvents(GateOpened.class)) {
             findGateEntry(opening.event().executionId())
                     .ifPresent(entry ->
@@ -245,15 +247,15 @@ public final class StepRecords {
         return holds;
     }
 
-    private static Disturbance createHold(Kind kind, Sender sender, Recorded<?> start, Recorded<?> end) {
-        return Disturbance.createForRecord(kind, sender, end, start.timeNs(), end.timeNs());
+    private static Fact createHold(Kind kind, Sender sender, Recorded<?> start, Recorded<?> end) {
+        return Fact.createForRecord(kind, sender, end, start.timeNs(), end.timeNs());
     }
 
-    public List<Disturbance> listRefusals(String executionId) {
-        List<Disturbance> refusals = new ArrayList<>();
+    public List<Fact> listRefusals(String executionId) {
+        List<Fact> refusals = new ArrayList<>();
         for (Recorded<AttemptRefused> refusal : listEvents(AttemptRefused.class)) {
             if (refusal.event().executionId().equals(executionId)) {
-                refusals.add(Disturbance.createMeasured(
+                refusals.add(Fact.createMeasured(
                         Kind.REFUSED_ATTEMPT, refusal.event().sender(), refusal, 0));
             }
         }
@@ -261,18 +263,17 @@ public final class StepRecords {
     }
 
     /** Maps the id of each attempt that was not promptly acked to the wait for its ack. */
-    public Map<RecordId, Disturbance> indexAckAnomalies() {
+    public Map<RecordId, Fact> indexAckAnomalies() {
         Map<RecordId, Long> attemptTimes = new HashMap<>();
         attempts.forEach(attempt -> attemptTimes.put(attempt.id(), attempt.timeNs()));
-        Map<RecordId, Disturbance> anomalies = new HashMap<>();
+        Map<RecordId, Fact> anomalies = new HashMap<>();
         for (Recorded<AckAnomaly> record : listEvents(AckAnomaly.class)) {
             AckAnomaly anomaly = record.event();
             boolean wasPending = anomaly.outcome() == AckOutcome.LATE || anomaly.outcome() == AckOutcome.WITHHELD;
             Kind kind = wasPending ? Kind.LATE_ACK : Kind.CLOSED_ATTEMPT;
             long startNs = attemptTimes.getOrDefault(anomaly.attempt(), record.timeNs());
             anomalies.put(
-                    anomaly.attempt(),
-                    Disturbance.createForRecord(kind, anomaly.sender(), record, startNs, record.timeNs()));
+                    anomaly.attempt(), Fact.createForRecord(kind, anomaly.sender(), record, startNs, record.timeNs()));
         }
         return anomalies;
     }

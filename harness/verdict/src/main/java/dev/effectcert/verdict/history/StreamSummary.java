@@ -12,6 +12,8 @@ import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
+import dev.effectcert.verdict.facts.ClaimBounds;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

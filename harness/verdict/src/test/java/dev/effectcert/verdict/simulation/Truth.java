@@ -1,7 +1,7 @@
 package dev.effectcert.verdict.simulation;
 
-import dev.effectcert.verdict.history.TimeRange;
 import dev.effectcert.verdict.simulation.Incidents.Exposure;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

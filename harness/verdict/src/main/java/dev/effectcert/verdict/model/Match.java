@@ -1,0 +1,58 @@
+package dev.effectcert.verdict.model;
+
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.verdict.facts.Certainty;
+import dev.effectcert.verdict.facts.Fact;
+import dev.effectcert.verdict.facts.Fact.Kind;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One loss for each repeat of a step, or for its abandonment.
+ *
+ * @param losses in the order of the executions; empty if the search was cut short
+ * @param labNoise what the lab itself did that leaves this match in doubt
+ */
+public record Match(List<Loss> losses, Optional<Fact> labNoise) {
+    private static final int MAX_DESCRIBED_LOSSES = 3;
+
+    static Match create(List<Ownership> owners, List<Loss> losses, EngineTimeouts timeouts) {
+        Stream<Fact> stalls =
+                owners.stream().flatMap(owner -> owner.streamDisturbances(Kind.AGENT_STALL, Kind.DISK_STALL));
+        Stream<Fact> ambiguousHolds = losses.stream().map(Loss::cause).filter(cause -> isAmbiguous(cause, timeouts));
+        return new Match(
+                List.copyOf(losses), Stream.concat(ambiguousHolds, stalls).findFirst());
+    }
+
+    /** Returns whether the lab delayed something for less than the timeout that would have made it a loss. */
+    private static boolean isAmbiguous(Fact cause, EngineTimeouts timeouts) {
+        return switch (cause.kind()) {
+            case AGENT_STALL, DISK_STALL -> true;
+            case LATE_ACK, WITNESS_PARTITION -> cause.period().getLengthNs() < timeouts.ackNs();
+            default -> false;
+        };
+    }
+
+    public String formatDescription(Certainty certainty) {
+        if (losses.isEmpty()) {
+            return "the step has too many executions to try every order";
+        }
+        List<String> clauses = losses.stream()
+                .map(loss -> loss.formatDescription(certainty))
+                .distinct()
+                .toList();
+        return String.join(", and ", clauses.subList(0, Math.min(clauses.size(), MAX_DESCRIBED_LOSSES)))
+                + (clauses.size() > MAX_DESCRIBED_LOSSES ? ", among " + losses.size() + " losses" : "")
+                + labNoise.filter(noise ->
+                                losses.stream().noneMatch(loss -> loss.cause().equals(noise)))
+                        .map(noise -> ", near " + noise.formatDescription())
+                        .orElse("");
+    }
+
+    public List<RecordId> listRecords() {
+        return Stream.concat(losses.stream().map(Loss::cause), labNoise.stream())
+                .map(cause -> cause.records().getFirst())
+                .toList();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.effectcert.verdict.timeline;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.FaultEvent;
+import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
+import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
+import dev.effectcert.evidence.event.RunEvent.AgentDropped;
+import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.PlannedWorkflow;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The records that belong to no step, indexed. Every list is in record id order. */
+public final class RunLog {
+    private final List<EvidenceRecord> records;
+    private final Map<Class<?>, List<EvidenceRecord>> recordsByType = new HashMap<>();
+    private final SortedMap<Integer, List<EvidenceRecord>> recordsByFault = new TreeMap<>();
+    private final Int2ObjectMap<Recorded<WorkflowSubmitted>> submissions = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Recorded<WorkflowCompleted>> completions = new Int2ObjectOpenHashMap<>();
+
+    public RunLog(List<EvidenceRecord> unsortedRecords) {
+        records = Recorded.sortDistinct(unsortedRecords);
+        for (EvidenceRecord record : records) {
+            recordsByType
+                    .computeIfAbsent(record.event().getClass(), _ -> new ArrayList<>())
+                    .add(record);
+            if (record.event() instanceof FaultEvent event) {
+                recordsByFault
+                        .computeIfAbsent(event.fault(), _ -> new ArrayList<>())
+                        .add(record);
+            }
+        }
+        removeInterruptedQuietPhases();
+        listEvents(WorkflowSubmitted.class)
+                .forEach(record -> submissions.putIfAbsent(record.event().workflow(), record));
+        listEvents(WorkflowCompleted.class)
+                .forEach(record -> completions.putIfAbsent(record.event().workflow(), record));
+    }
+
+    /** An agent leaves the quiet phase again when it takes over the experiments of another. */
+    private void removeInterruptedQuietPhases() {
+        List<EvidenceRecord> starts = recordsByType.computeIfAbsent(PhaseStarted.class, _ -> new ArrayList<>());
+        Map<Integer, EvidenceRecord> lastStartsByAgent = new HashMap<>();
+        starts.forEach(start -> lastStartsByAgent.put(start.id().agent(), start));
+        if (recordsByType.containsKey(AgentDropped.class)) {
+            starts.removeIf(start ->
+                    start.event().equals(new PhaseStarted(Phase.QUIET)) && !lastStartsByAgent.containsValue(start));
+        }
+    }
+
+    public List<EvidenceRecord> getRecords() {
+        return records;
+    }
+
+    /** Lists the events of the record class {@code type}. */
+    public <E extends Event> List<Recorded<E>> listEvents(Class<E> type) {
+        return Recorded.selectEvents(recordsByType.getOrDefault(type, List.of()), type);
+    }
+
+    public <E extends Event> List<Recorded<E>> listEvents(Class<E> type, int agent) {
+        return listEvents(type).stream()
+                .filter(record -> record.getAgent() == agent)
+                .toList();
+    }
+
+    public SortedMap<Integer, List<EvidenceRecord>> getRecordsByFault() {
+        return recordsByFault;
+    }
+
+    public <E extends FaultEvent> Optional<Recorded<E>> findFaultEvent(Fault fault, Class<E> type) {
+        return Recorded.selectEvents(recordsByFault.getOrDefault(fault.id(), List.of()), type).stream()
+                .findFirst();
+    }
+
+    /** Returns when {@code fault} was healed or skipped, or infinity. */
+    public long getFaultEndNs(Fault fault) {
+        return findFaultEvent(fault, FaultHealed.class)
+                .map(Recorded::timeNs)
+                .or(() -> findFaultEvent(fault, FaultSkipped.class).map(Recorded::timeNs))
+                .orElse(TimeRange.INFINITY_NS);
+    }
+
+    /** Returns the first submission of {@code workflow}. */
+    public Optional<Recorded<WorkflowSubmitted>> findSubmission(PlannedWorkflow workflow) {
+        return Optional.ofNullable(submissions.get(workflow.index()));
+    }
+
+    public Optional<Recorded<WorkflowCompleted>> findCompletion(PlannedWorkflow workflow) {
+        return Optional.ofNullable(completions.get(workflow.index()));
+    }
+}
