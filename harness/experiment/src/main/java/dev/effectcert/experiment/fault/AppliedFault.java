@@ -50,8 +50,9 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
                 .toList();
     }
 
+    /** A process that outlives its crash is a failure of the harness. A wait for its readiness would blame the engine. */
     private static AppliedFault crashProcess(Incarnation incarnation) {
-        return new AppliedFault(incarnation.killProcess(), () -> {});
+        return new AppliedFault(incarnation.killProcess(), incarnation::ensureExited);
     }
 
     /** The grace period begins with the undo, so that no process is killed for waiting at a gate. */

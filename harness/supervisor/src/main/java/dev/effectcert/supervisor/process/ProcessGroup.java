@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,8 +51,10 @@ public final class ProcessGroup implements AutoCloseable {
         this.leader = leader;
         this.marker = marker;
         leaderPid = Math.toIntExact(leader.pid());
-        leaderStartTime =
-                ProcessStat.findProcess(leaderPid).map(ProcessStat::startTime).orElse(-1L);
+        leaderStartTime = ProcessStat.findProcess(leaderPid)
+                .filter(_ -> leader.isAlive())
+                .map(ProcessStat::startTime)
+                .orElse(-1L);
     }
 
     /** Starts the command. One that cannot be executed exits with 126 or 127, and its log names the cause. */
@@ -118,7 +121,14 @@ public final class ProcessGroup implements AutoCloseable {
 
     /** Sends SIGSTOP, and returns whether the group is alive and every thread of every member has stopped. */
     public boolean pause() {
-        return awaitStates(stopMembers(), ProcessStat.STOPPED_OR_EXITED_STATES) && isAlive();
+        // A fork that was in progress can outlast the signal to its parent.
+        do {
+            if (!awaitStates(stopMembers(), ProcessStat.STOPPED_OR_EXITED_STATES)) {
+                return false;
+            }
+        } while (!findMembers().stream()
+                .allMatch(member -> member.hasAllThreadsIn(ProcessStat.STOPPED_OR_EXITED_STATES)));
+        return isAlive();
     }
 
     /** Sends SIGCONT. */
@@ -190,32 +200,30 @@ public final class ProcessGroup implements AutoCloseable {
         return membersExited ? List.of() : ProcessTable.findMembers(leaderPid, leaderStartTime, marker, knownMembers);
     }
 
+    /** Confirms only when no member is running, since a fork that was in progress can outlast the signal to its parent. */
     private synchronized boolean killMembers() {
-        // Killing a running parent could orphan a child that it forked after the scan.
-        Collection<ProcessStat> members = stopMembers();
-        members.forEach(member -> Signal.KILL.sendToProcess(member.pid()));
-        membersExited = awaitStates(members, ProcessStat.EXITED_STATES);
-        return membersExited;
+        while (!membersExited) {
+            // Killing a running parent could orphan a child that it forked after the search.
+            Collection<ProcessStat> members = stopMembers();
+            members.forEach(Signal.KILL::sendToProcess);
+            if (!awaitStates(members, ProcessStat.EXITED_STATES)) {
+                return false;
+            }
+            membersExited = members.isEmpty() || findMembers().stream().allMatch(ProcessStat::hasExited);
+        }
+        return true;
     }
 
     private synchronized Collection<ProcessStat> stopMembers() {
-        if (membersExited) {
-            return List.of();
-        }
-        // The pid of an exited leader may already name a thread of another process. The handle compares start times.
-        boolean leaderOwnsPid = leader.toHandle().isAlive();
-        if (leaderOwnsPid) {
-            // The leader is named by itself because it may not have created its group yet.
-            Signal.STOP.sendToProcess(leaderPid);
-            Signal.STOP.sendToGroup(leaderPid);
-        }
+        findLeader().ifPresent(Signal.STOP::sendToGroup);
         Map<Integer, ProcessStat> members = new HashMap<>();
         boolean mayHaveForked = true;
         while (mayHaveForked) {
             mayHaveForked = false;
             for (ProcessStat member : findMembers()) {
-                if (members.put(member.pid(), member) == null && !(leaderOwnsPid && member.groupId() == leaderPid)) {
-                    Signal.STOP.sendToProcess(member.pid());
+                ProcessStat previous = members.put(member.pid(), member);
+                if (previous == null || !previous.isSameProcess(member)) {
+                    Signal.STOP.sendToProcess(member);
                     mayHaveForked = true;
                 }
             }
@@ -224,16 +232,19 @@ public final class ProcessGroup implements AutoCloseable {
     }
 
     private synchronized void signalMembers(Signal... signals) {
-        if (membersExited) {
-            return;
-        }
         List<ProcessStat> members = findMembers();
         for (Signal signal : signals) {
-            signal.sendToGroup(leaderPid);
+            Optional<ProcessStat> groupLeader = findLeader().filter(process -> process.groupId() == leaderPid);
+            groupLeader.ifPresent(signal::sendToGroup);
             members.stream()
-                    .filter(member -> member.groupId() != leaderPid)
-                    .forEach(member -> signal.sendToProcess(member.pid()));
+                    .filter(member -> groupLeader.isEmpty() || member.groupId() != leaderPid)
+                    .forEach(signal::sendToProcess);
         }
+    }
+
+    /** Returns empty once the leader has been reaped, after which its pid may name another process group. */
+    private Optional<ProcessStat> findLeader() {
+        return ProcessStat.findProcess(leaderPid).filter(process -> process.startTime() == leaderStartTime);
     }
 
     private boolean awaitExit(Duration timeout) {

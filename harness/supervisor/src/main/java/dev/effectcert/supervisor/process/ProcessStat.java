@@ -8,8 +8,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -32,21 +30,19 @@ record ProcessStat(
     static final String STOPPED_OR_EXITED_STATES = "Tt" + EXITED_STATES;
     private static final String SHARED_PENDING_FIELD = "ShdPnd:";
 
-    static Set<Integer> listPids() {
-        return streamIds(new File("/proc")).map(Integer::valueOf).collect(Collectors.toSet());
-    }
-
     static Optional<ProcessStat> findProcess(int pid) {
         return readFile(Path.of("/proc/" + pid + "/stat")).map(ProcessStat::parseLine);
+    }
+
+    /** Returns the current fields of this process, or empty once it has been reaped. */
+    Optional<ProcessStat> readAgain() {
+        return findProcess(pid).filter(this::isSameProcess);
     }
 
     /** Returns whether every thread is in one of {@code states}, which holds for a process that no longer exists. */
     boolean hasAllThreadsIn(String states) {
         // Callers poll, and the main thread usually settles it.
-        if (findProcess(pid)
-                .filter(this::isSameProcess)
-                .filter(process -> states.indexOf(process.state) < 0)
-                .isPresent()) {
+        if (readAgain().filter(process -> states.indexOf(process.state) < 0).isPresent()) {
             return false;
         }
         List<ProcessStat> threads = readEntries(new File("/proc/" + pid + "/task"));
@@ -103,13 +99,13 @@ record ProcessStat(
                         .isPresent();
     }
 
-    private static Stream<String> streamIds(File directory) {
+    static Stream<String> streamIds(File directory) {
         return Stream.ofNullable(directory.list())
                 .flatMap(Arrays::stream)
                 .filter(name -> Character.isDigit(name.charAt(0)));
     }
 
-    private static List<ProcessStat> readEntries(File directory) {
+    static List<ProcessStat> readEntries(File directory) {
         return streamIds(directory)
                 .flatMap(name -> readFile(directory.toPath().resolve(name, "stat")).stream())
                 .map(ProcessStat::parseLine)
@@ -130,7 +126,7 @@ record ProcessStat(
                 Long.parseUnsignedLong(fields[31]));
     }
 
-    private static Optional<String> readFile(Path file) {
+    static Optional<String> readFile(Path file) {
         try {
             return Optional.of(Files.readString(file, StandardCharsets.ISO_8859_1));
         } catch (IOException _) {

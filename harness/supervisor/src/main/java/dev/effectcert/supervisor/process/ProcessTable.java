@@ -1,14 +1,21 @@
 package dev.effectcert.supervisor.process;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** Finds the processes of a group in /proc. Concurrent callers share one scan. */
+/**
+ * Finds the processes of a group by following the kernel's lists of children. Nothing is cached between calls, because a pid
+ * can name another process at any time. The cost grows with the group and the machine's orphans, not with all its processes.
+ */
 public final class ProcessTable {
     /** An orphan is adopted by init, by a subreaper among this JVM's ancestors, or by a sandbox's init. */
     private static final Set<Integer> ADOPTER_PIDS = findAdopterPids();
@@ -17,8 +24,8 @@ public final class ProcessTable {
                     Math.toIntExact(ProcessHandle.current().pid()))
             .orElseThrow()
             .startTime();
-    private static final ProcessScanner SCANNER =
-            new ProcessScanner(ProcessStat::listPids, ProcessStat::findProcess, System::nanoTime);
+
+    private final Map<Integer, ProcessStat> members = new HashMap<>();
 
     private ProcessTable() {}
 
@@ -32,45 +39,64 @@ public final class ProcessTable {
     }
 
     /**
-     * Returns the leader, {@code knownMembers}, the orphans that have {@code marker}, and, transitively, their children and
-     * the processes in their sessions. A process that has {@code leaderPid} but not {@code leaderStartTime} is unrelated.
+     * Returns the leader, {@code knownMembers}, the orphans that have {@code marker} or are in a member's session, and the
+     * descendants of all these. A process that has {@code leaderPid} but not {@code leaderStartTime} is unrelated.
      */
     static List<ProcessStat> findMembers(
             int leaderPid, long leaderStartTime, GroupMarker marker, List<ProcessStat> knownMembers) {
-        List<ProcessStat> processes = scanProcesses(System.nanoTime());
-        Set<Integer> pids = new HashSet<>();
+        ProcessTable table = new ProcessTable();
+        Optional<ProcessStat> pidOwner = ProcessStat.findProcess(leaderPid);
+        pidOwner.filter(process -> process.startTime() == leaderStartTime).ifPresent(table::addTree);
+        knownMembers.forEach(member -> member.readAgain().ifPresent(table::addTree));
         // The kernel reuses the pid of an exited leader only once its session is empty.
-        if (processes.stream()
-                .noneMatch(process -> process.pid() == leaderPid && process.startTime() != leaderStartTime)) {
-            pids.add(leaderPid);
-        }
-        for (ProcessStat process : processes) {
-            if (knownMembers.stream().anyMatch(process::isSameProcess)
-                    || (ADOPTER_PIDS.contains(process.parentPid()) && marker.marksProcess(process))) {
-                pids.add(process.pid());
-            }
-        }
-        boolean changed = true;
-        while (changed) {
-            changed = false;
-            for (ProcessStat process : processes) {
-                if (pids.contains(process.parentPid()) || pids.contains(process.sessionId())) {
-                    changed |= pids.add(process.pid());
-                }
-            }
-        }
-        return processes.stream()
-                .filter(process -> pids.contains(process.pid()))
+        table.addOrphans(
+                marker, Math.max(OWN_START_TIME, leaderStartTime), pidOwner.isEmpty() ? Set.of(leaderPid) : Set.of());
+        return table.members.values().stream()
                 .sorted(Comparator.comparingInt(ProcessStat::pid))
-                .flatMap(process -> ProcessStat.findProcess(process.pid()).filter(process::isSameProcess).stream())
                 .toList();
     }
 
-    /** Returns the processes that are no older than this JVM, from a scan that began after {@code requestNs}. */
-    private static synchronized List<ProcessStat> scanProcesses(long requestNs) {
-        return SCANNER.scanProcesses(requestNs).stream()
-                .filter(process -> process.startTime() >= OWN_START_TIME)
-                .toList();
+    private void addTree(ProcessStat root) {
+        Deque<ProcessStat> pending = new ArrayDeque<>(List.of(root));
+        for (ProcessStat process = pending.poll(); process != null; process = pending.poll()) {
+            int parentPid = process.pid();
+            if (members.putIfAbsent(parentPid, process) == null) {
+                ChildLists.listChildPids(parentPid).stream()
+                        .flatMap(pid -> ProcessStat.findProcess(pid).stream())
+                        .filter(child -> child.parentPid() == parentPid)
+                        .forEach(pending::add);
+            }
+        }
+    }
+
+    /** A member that exits meanwhile leaves further orphans, so this ends only with a pass that finds nothing new. */
+    private void addOrphans(GroupMarker marker, long minStartTime, Set<Integer> leaderlessSessions) {
+        Set<Integer> examinedPids = new HashSet<>();
+        Set<ProcessStat> candidates = new HashSet<>();
+        boolean changed = true;
+        while (changed) {
+            changed = false;
+            for (int adopterPid : ADOPTER_PIDS) {
+                for (int pid : ChildLists.listChildPids(adopterPid)) {
+                    if (!members.containsKey(pid) && examinedPids.add(pid)) {
+                        Optional<ProcessStat> orphan = ProcessStat.findProcess(pid);
+                        if (orphan.isEmpty() || orphan.get().startTime() >= minStartTime) {
+                            changed = true;
+                            orphan.ifPresent(candidates::add);
+                            orphan.filter(marker::marksProcess).ifPresent(this::addTree);
+                        }
+                    }
+                }
+            }
+            for (ProcessStat orphan : candidates) {
+                if (!members.containsKey(orphan.pid())
+                        && (members.containsKey(orphan.sessionId())
+                                || leaderlessSessions.contains(orphan.sessionId()))) {
+                    addTree(orphan);
+                    changed = true;
+                }
+            }
+        }
     }
 
     private static Set<Integer> findAdopterPids() {

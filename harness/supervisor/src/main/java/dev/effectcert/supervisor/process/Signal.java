@@ -1,21 +1,23 @@
 package dev.effectcert.supervisor.process;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
+import dev.effectcert.supervisor.sandbox.network.Libc;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Signals, with their Linux numbers on x86-64 and AArch64. */
+/**
+ * Signals, with their Linux numbers on x86-64 and AArch64. A target may exit at any time, so callers confirm the outcome
+ * through /proc.
+ */
 enum Signal {
     KILL(9),
     TERM(15),
     CONT(18),
     STOP(19);
 
-    private static final MethodHandle KILL_FUNCTION = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("kill"),
-                    FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+    private static final Logger LOG = LoggerFactory.getLogger(Signal.class);
+    private static final int SYS_PIDFD_SEND_SIGNAL = 424;
+    private static final int SYS_PIDFD_OPEN = 434;
 
     private final int number;
 
@@ -27,20 +29,31 @@ enum Signal {
         return (mask & 1L << (number - 1)) != 0;
     }
 
-    void sendToProcess(int pid) {
-        callKill(pid);
-    }
-
-    void sendToGroup(int groupId) {
-        callKill(-groupId);
-    }
-
-    /** The result is ignored: a target may exit at any time, and callers confirm the outcome through /proc. */
-    private void callKill(int target) {
+    /** Never signals a later process that has the pid of {@code target}. */
+    void sendToProcess(ProcessStat target) {
         try {
-            int _ = (int) KILL_FUNCTION.invokeExact(target, number);
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot call kill(%d, SIG%s)".formatted(target, this), e);
+            int pidfd = Libc.callFunction("syscall", SYS_PIDFD_OPEN, target.pid(), 0);
+            try {
+                // If the target still has its pid, it had it when the descriptor was opened.
+                if (target.readAgain().isPresent()) {
+                    Libc.callFunction("syscall", SYS_PIDFD_SEND_SIGNAL, pidfd, number, 0, 0);
+                }
+            } finally {
+                Libc.callFunction("close", pidfd);
+            }
+        } catch (IOException e) {
+            if (!target.hasExited()) {
+                LOG.warn("Cannot send SIG{} to process {}: {}", this, target.pid(), e.getMessage());
+            }
+        }
+    }
+
+    /** Signals the process group of {@code leader}, which also reaches a child whose fork is in progress. */
+    void sendToGroup(ProcessStat leader) {
+        try {
+            Libc.callFunction("kill", -leader.pid(), number);
+        } catch (IOException _) {
+            // The leader has not created its group yet, or the group has exited.
         }
     }
 }

@@ -59,18 +59,18 @@ final class Termination {
                 .filter(member ->
                         !targets.contains(member) && hasAncestorIn(member, targets, membersByPid) && isHandler(member))
                 .toList();
-        workers.forEach(worker -> Signal.STOP.sendToProcess(worker.pid()));
+        workers.forEach(Signal.STOP::sendToProcess);
         try {
             waitUntil(() ->
                     workers.stream().allMatch(worker -> worker.hasAllThreadsIn(ProcessStat.STOPPED_OR_EXITED_STATES)));
-            targets.forEach(target -> Signal.TERM.sendToProcess(target.pid()));
+            targets.forEach(Signal.TERM::sendToProcess);
             waitUntil(() -> workers.stream().allMatch(worker -> worker.hasPendingSignal(Signal.TERM))
                     || targets.stream().allMatch(ProcessStat::hasExited));
             workers.stream()
                     .filter(worker -> worker.hasPendingSignal(Signal.TERM))
                     .forEach(signalledHandlers::add);
         } finally {
-            workers.forEach(worker -> Signal.CONT.sendToProcess(worker.pid()));
+            workers.forEach(Signal.CONT::sendToProcess);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.effectcert.supervisor.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,7 +146,7 @@ class ProcessGroupTest {
             // The tree, the inner JVM and two watchdogs.
             assertThat(readLiveStates(pids)).hasSize(7);
 
-            signal.sendToProcess((int) owner.pid());
+            signal.sendToProcess(ProcessStat.findProcess((int) owner.pid()).orElseThrow());
 
             await().untilAsserted(() -> assertThat(readLiveStates(pids)).isEmpty());
         } finally {
@@ -201,8 +202,7 @@ class ProcessGroupTest {
     }
 
     private static String readLiveStates(List<Integer> pids) {
-        return ProcessStat.listPids().stream()
-                .flatMap(pid -> ProcessStat.findProcess(pid).stream())
+        return ProcessStat.readEntries(new File("/proc")).stream()
                 .filter(process ->
                         pids.contains(process.pid()) && ProcessStat.EXITED_STATES.indexOf(process.state()) < 0)
                 .map(process -> String.valueOf(process.state()))
