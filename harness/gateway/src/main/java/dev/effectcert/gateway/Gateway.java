@@ -2,6 +2,7 @@ package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.transport.Network;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,9 @@ public interface Gateway extends DeploymentGateway {
      * {@link dev.effectcert.evidence.cell.CellEvidence} will hold. It runs under a lock, and must not block or record.
      */
     DeploymentGateway openCell(int cell, Consumer<EvidenceRecord> listener);
+
+    /** {@code listener} gets each later event outside the cells. It runs under a lock, and must not block or record. */
+    void setEventListener(Consumer<Event> listener);
 
     GatewayCounters getCounters();
 

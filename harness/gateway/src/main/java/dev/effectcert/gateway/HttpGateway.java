@@ -3,6 +3,7 @@ package dev.effectcert.gateway;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.Sender;
@@ -136,6 +137,11 @@ public final class HttpGateway implements Gateway {
         Tenant tenant = new Tenant(cell, new GatewayHooks() {});
         tenants.add(tenant);
         return new CellGateway(tenant, url, credentials, sequencer, loops);
+    }
+
+    @Override
+    public void setEventListener(Consumer<Event> listener) {
+        sequencer.setMainListener(listener);
     }
 
     @Override

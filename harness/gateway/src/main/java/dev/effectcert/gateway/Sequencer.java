@@ -41,6 +41,7 @@ final class Sequencer {
     private final int agent;
 
     private final Map<Integer, Consumer<EvidenceRecord>> listenersByCell = new HashMap<>();
+    private Consumer<Event> mainListener = _ -> {};
     private State state = State.OPEN;
     /** Present from a confirmation until its abort. */
     private @Nullable SealHold hold;
@@ -61,6 +62,10 @@ final class Sequencer {
 
     synchronized void setCellListener(int cell, Consumer<EvidenceRecord> listener) {
         listenersByCell.put(cell, listener);
+    }
+
+    synchronized void setMainListener(Consumer<Event> listener) {
+        mainListener = listener;
     }
 
     long getQuietWindowNs() {
@@ -227,7 +232,10 @@ final class Sequencer {
     private void notifyListeners(EvidenceRecord record) {
         if (record.event() instanceof InCell(int cell, Event event)) {
             listenersByCell.getOrDefault(cell, _ -> {}).accept(new EvidenceRecord(record.id(), record.timeNs(), event));
-        } else if (CellEvidence.concernsEveryCell(record.event())) {
+            return;
+        }
+        mainListener.accept(record.event());
+        if (CellEvidence.concernsEveryCell(record.event())) {
             listenersByCell.values().forEach(listener -> listener.accept(record));
         }
     }

@@ -5,14 +5,18 @@ import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Limits the workflows in flight, so that a small or busy machine takes longer instead of starving its hosts.
  *
- * <p>The feedback is the latency of the harness's start and status requests. Each crosses the agent, a host, its
+ * <p>The first feedback is the latency of the harness's start and status requests. Each crosses the agent, a host, its
  * connection pool and the store, as a lease renewal does, whatever the protocol. Only the excess over the fastest request
- * of a kind and size counts, because less load would not shorten the rest. Thread-safe.
+ * of a kind and size counts, because less load would not shorten the rest.
+ *
+ * <p>Those requests are plain reads and inserts, and stay fast while claims contend for a queue. So the second feedback
+ * is the noise on record, whose mean over time is kept below a target. Thread-safe.
  */
 final class LoadPacer implements CallListener {
     private static final int MIN_LIMIT = 8;
@@ -25,6 +29,14 @@ final class LoadPacer implements CallListener {
     private static final double INITIAL_INCREASE_FACTOR = 1.5;
     private static final double INCREASE_FACTOR = 1.1;
 
+    /** Faults leave doubt about further steps, and a certification needs 95% without any. */
+    private static final double TARGET_NOISY_SHARE = 0.03;
+    /** One stall of the whole machine says little about the load, whereas a congestion lasts for many intervals. */
+    private static final double MAX_COUNTED_NOISY_SHARE = 0.25;
+    /** After any noise, the limit can grow again within this divided by the target, in intervals. */
+    private static final double MAX_EXCESS = 1;
+
+    private final DoubleSupplier noiseMeter;
     private final LongSupplier clockNs;
     private final long delayThresholdNs;
     private final int minLimit;
@@ -37,11 +49,21 @@ final class LoadPacer implements CallListener {
     private long intervalStartNs;
     private int callCount;
     private int delayedCallCount;
+    private int completionCount;
     private boolean hasReachedLimit;
+    /** The sum over the intervals of their noisy shares less the target. */
+    private double accumulatedExcess;
 
     private record CallClass(Call call, int roundedStepCount) {}
 
-    LoadPacer(int hostCount, int maxWorkflowsPerHost, Duration delayThreshold, LongSupplier clockNs) {
+    /** {@code noiseMeter} returns the share of the steps since its last call that noise has touched. */
+    LoadPacer(
+            int hostCount,
+            int maxWorkflowsPerHost,
+            Duration delayThreshold,
+            DoubleSupplier noiseMeter,
+            LongSupplier clockNs) {
+        this.noiseMeter = noiseMeter;
         this.clockNs = clockNs;
         delayThresholdNs = delayThreshold.toNanos();
         maxLimit = hostCount * maxWorkflowsPerHost;
@@ -69,6 +91,7 @@ final class LoadPacer implements CallListener {
 
     synchronized void releaseSlot() {
         inFlightCount--;
+        completionCount++;
         notifyAll();
     }
 
@@ -92,19 +115,25 @@ final class LoadPacer implements CallListener {
             intervalStartNs = nowNs;
             callCount = 0;
             delayedCallCount = 0;
+            completionCount = 0;
             hasReachedLimit = false;
             notifyAll();
         }
     }
 
     private void adjustLimit() {
-        if (delayedCallCount <= MAX_DELAYED_SHARE * callCount) {
-            // A limit that was never reached is untested, and would admit a burst after the next delay.
-            limit = hasReachedLimit ? Math.min(maxLimit, limit * increaseFactor) : limit;
-        } else if (inFlightCount < limit + 1) {
+        double excessShare = Math.min(MAX_COUNTED_NOISY_SHARE, noiseMeter.getAsDouble()) - TARGET_NOISY_SHARE;
+        accumulatedExcess = Math.clamp(accumulatedExcess + excessShare, -MAX_COUNTED_NOISY_SHARE, MAX_EXCESS);
+        if (delayedCallCount > MAX_DELAYED_SHARE * callCount || (excessShare > 0 && accumulatedExcess > 0)) {
             // Otherwise the previous decrease has not yet taken effect.
-            limit = Math.max(minLimit, limit * DECREASE_FACTOR);
-            increaseFactor = INCREASE_FACTOR;
+            if (inFlightCount < limit + 1) {
+                limit = Math.max(minLimit, limit * DECREASE_FACTOR);
+                increaseFactor = INCREASE_FACTOR;
+            }
+        } else if (excessShare <= 0 && accumulatedExcess <= 0 && hasReachedLimit) {
+            // A limit that was never reached is untested, and would admit a burst after the next delay. Only
+            // completions can undo an increase, so it is no faster than they are.
+            limit = Math.min(maxLimit, Math.min(limit * increaseFactor, limit + completionCount));
         }
     }
 }

@@ -6,7 +6,6 @@ import dev.effectcert.experiment.fault.Breakpoint;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Fault.Anchor;
-import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
@@ -30,6 +29,7 @@ public final class LoadRunner {
 
     private final RunComponents components;
     private final RunContext context;
+    private final NoiseMeter noise;
     private final List<Breakpoint> anchors = new ArrayList<>();
     private final List<CompletableFuture<?>> faultTasks = new ArrayList<>();
     private final List<Fault> deferredFaults = new ArrayList<>();
@@ -37,17 +37,19 @@ public final class LoadRunner {
     public LoadRunner(RunComponents components) {
         this.components = components;
         context = components.context();
+        noise = new NoiseMeter(context.listOwnHosts());
+        context.gateway().setEventListener(noise::observeEvent);
     }
 
     /** Returns once every started workflow has completed or timed out, with the cause if some were not started. */
     public Optional<String> runLoad() {
         armFaults();
-        int hostCount =
-                context.listOwnGroups().stream().mapToInt(HostGroup::hostCount).sum();
+        noise.startLoad();
         LoadPacer pacer = new LoadPacer(
-                hostCount,
+                context.listOwnHosts().size(),
                 context.plan().getProfile().load().workflowsInFlightPerHost(),
                 context.plan().getServiceDelayThreshold(),
+                noise::pollNoisyShare,
                 System::nanoTime);
         components.workflows().setCallListener(pacer);
         Optional<String> abandonCause = startWorkflows(pacer);

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.experiment.workflow.CallListener.Call;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadPacerTest {
     private static final int HOST_COUNT = 200;
@@ -16,7 +20,9 @@ class LoadPacerTest {
 
     private long timeNs;
     private int inFlightCount;
-    private final LoadPacer pacer = new LoadPacer(HOST_COUNT, 16, Duration.ofMillis(100), () -> timeNs);
+    private double noisyShare;
+    private final LoadPacer pacer =
+            new LoadPacer(HOST_COUNT, 16, Duration.ofMillis(100), () -> noisyShare, () -> timeNs);
 
     @Test
     void shouldReachTheProfileLimitOnAFastMachine() {
@@ -36,7 +42,7 @@ class LoadPacerTest {
         pacer.onCallAnswered(Call.START, 5, 0);
         pacer.onCallAnswered(Call.START, 400, MILLISECONDS.toNanos(200));
 
-        assertThat(runIntervals(2, _ -> 1)).containsExactly(HOST_COUNT, HOST_COUNT * 3 / 2);
+        assertThat(runIntervals(3, _ -> 1)).endsWith(HOST_COUNT, HOST_COUNT * 3 / 2);
     }
 
     @Test
@@ -65,16 +71,69 @@ class LoadPacerTest {
         assertThat(runIntervals(1, _ -> 1)).containsExactly(HOST_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.0002, 0.001, 0.005})
+    void shouldKeepNoiseRareWhenOnlyTheClaimsAreCongested(double sharePerExcessWorkflow) {
+        DoubleSummaryStatistics shares = new DoubleSummaryStatistics();
+        IntSummaryStatistics counts = new IntSummaryStatistics();
+        for (int interval = 0; interval < 500; interval++) {
+            replaceWorkflows(60);
+            noisyShare = Math.clamp((inFlightCount - 600) * sharePerExcessWorkflow, 0, 1);
+            shares.accept(noisyShare);
+            counts.accept(inFlightCount);
+            endInterval(1);
+        }
+
+        assertThat(shares.getAverage()).isBetween(0.001, 0.035);
+        assertThat(counts.getAverage()).isGreaterThan(450);
+    }
+
+    @Test
+    void shouldGrowNoFasterThanWorkflowsComplete() {
+        for (int interval = 0; interval < 10; interval++) {
+            replaceWorkflows(20);
+            endInterval(1);
+        }
+
+        assertThat(inFlightCount).isEqualTo(HOST_COUNT + 8 * 20);
+    }
+
+    @Test
+    void shouldKeepTheLoadUnderOccasionalStallsOfTheMachine() {
+        runIntervals(20, _ -> 1);
+
+        for (int stall = 0; stall < 10; stall++) {
+            noisyShare = 1;
+            runIntervals(2, _ -> 1);
+            noisyShare = 0;
+            assertThat(runIntervals(20, _ -> 1)).endsWith(MAX_IN_FLIGHT);
+        }
+    }
+
+    @Test
+    void shouldRecoverAfterLastingNoise() {
+        noisyShare = 1;
+        assertThat(runIntervals(200, _ -> 1)).endsWith(HOST_COUNT / 2);
+
+        noisyShare = 0;
+        assertThat(runIntervals(80, _ -> 1)).endsWith(MAX_IN_FLIGHT);
+    }
+
+    private void replaceWorkflows(int completionCount) {
+        for (int index = 0; index < completionCount && inFlightCount > 0; index++) {
+            pacer.releaseSlot();
+            inFlightCount--;
+        }
+        while (pacer.tryAcquireSlot()) {
+            inFlightCount++;
+        }
+    }
+
     /** Replaces all workflows in each interval, and returns how many were in flight. */
     private List<Integer> runIntervals(int intervalCount, IntToLongFunction latencyMsByCount) {
         List<Integer> counts = new ArrayList<>();
         for (int interval = 0; interval < intervalCount; interval++) {
-            for (; inFlightCount > 0; inFlightCount--) {
-                pacer.releaseSlot();
-            }
-            while (pacer.tryAcquireSlot()) {
-                inFlightCount++;
-            }
+            replaceWorkflows(inFlightCount);
             counts.add(inFlightCount);
             endInterval(latencyMsByCount.applyAsLong(inFlightCount));
         }
