@@ -114,6 +114,14 @@ final class ManifestValidator {
                 validateRedisDurability(path + ".arguments", service.listArguments());
             }
         }
+        if (service.maxConnections() != null) {
+            checks.require(
+                    service.builtIn() == BuiltInService.POSTGRESQL,
+                    path + ".maxConnections",
+                    "needs builtIn: postgresql");
+            // PostgreSQL reserves three connections for superusers.
+            checks.requireRange(path + ".maxConnections", service.maxConnections(), 4, 100_000);
+        }
         validateProcess(path, service.environment(), service.startTimeout());
         validatePlaceholders(path + ".readinessCommand", service.readinessCommand());
         boolean isUnique = variables.add(EnvironmentVariables.getServicePortName(service.name()))

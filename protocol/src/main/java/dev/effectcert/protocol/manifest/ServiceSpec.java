@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param image the path in the build of an OCI image layout or archive to use as the root file system
  * @param builtIn replaces {@code command} and {@code readinessCommand}, which are then empty
  * @param arguments for {@code builtIn}: SQL files to execute once, or options of redis-server
+ * @param maxConnections the {@code max_connections} of the built-in PostgreSQL
  */
 public record ServiceSpec(
         String name,
@@ -24,7 +25,8 @@ public record ServiceSpec(
         Duration startTimeout,
         @Nullable String image,
         @Nullable BuiltInService builtIn,
-        @Nullable List<String> arguments) {
+        @Nullable List<String> arguments,
+        @Nullable Integer maxConnections) {
     public ServiceSpec(
             String name,
             List<String> command,
@@ -32,7 +34,7 @@ public record ServiceSpec(
             List<String> readinessCommand,
             boolean claimLink,
             Duration startTimeout) {
-        this(name, command, environment, readinessCommand, claimLink, startTimeout, null, null, null);
+        this(name, command, environment, readinessCommand, claimLink, startTimeout, null, null, null, null);
     }
 
     public List<String> listArguments() {

@@ -89,6 +89,8 @@ class ManifestsTest {
             command: [./db] | builtIn: redis, arguments: [--AppendOnly No] | services[0].arguments: must keep --appendonly yes
             claimLink: true | builtIn: redis           | services[0].builtIn: excludes command
             claimLink: true | arguments: [a]           | services[0].arguments: needs builtIn
+            claimLink: true | maxConnections: 9        | services[0].maxConnections: needs builtIn: postgresql
+            command: [./db] | builtIn: postgresql, maxConnections: 3 | services[0].maxConnections: must be from 4
             claimLink: true | claimLink: maybe         | services[0].claimLink: expected true or false
             claimLink: true | claimLink: false         | host.command: ${EFFECTCERT_SERVICE_DB_CLAIM_PORT} is not defined
             claimLink: true | startTimeout: 1h         | services[0].startTimeout: must be from 1s to 30m, but is 1h

@@ -57,6 +57,11 @@ public final class Service extends Supervisor {
             startCommand = ServiceScripts.createCommand(builtIn, "start", spec.listArguments());
             readinessCommand = ServiceScripts.createCommand(builtIn, "check", spec.listArguments());
         }
+        if (spec.maxConnections() != null) {
+            variables.put(
+                    ServiceScripts.MAX_CONNECTIONS_VARIABLE,
+                    spec.maxConnections().toString());
+        }
         variables.put(EnvironmentVariables.PORT, Integer.toString(getPort()));
         for (Service earlier : earlierServices) {
             String port = Integer.toString(earlier.getPort());

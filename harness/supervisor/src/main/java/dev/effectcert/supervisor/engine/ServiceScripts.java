@@ -10,6 +10,7 @@ import org.apache.commons.io.function.Uncheck;
 /** The scripts of the built-in services. A variable carries the script, so no sandbox or image needs a file for it. */
 final class ServiceScripts {
     static final String VARIABLE = "EFFECTCERT_BUILT_IN_SCRIPT";
+    static final String MAX_CONNECTIONS_VARIABLE = "EFFECTCERT_BUILT_IN_MAX_CONNECTIONS";
 
     private ServiceScripts() {}
 

@@ -57,7 +57,8 @@ start_server() {
   # A killed server would leak its files in /dev/shm, hence mmap. Queue tables need frequent vacuuming.
   exec "${as_server_user[@]}" postgres -D "$cluster_directory" "${server_options[@]}" \
     -c fsync=on -c synchronous_commit=on \
-    -c "max_connections=$((100 + 16 * EFFECTCERT_HOST_COUNT))" -c "shared_buffers=$((128 + 4 * EFFECTCERT_HOST_COUNT))MB" \
+    -c "max_connections=${EFFECTCERT_BUILT_IN_MAX_CONNECTIONS:-$((100 + 16 * EFFECTCERT_HOST_COUNT))}" \
+    -c "shared_buffers=$((128 + 4 * EFFECTCERT_HOST_COUNT))MB" \
     -c dynamic_shared_memory_type=mmap -c max_wal_size=4GB -c jit=off \
     -c autovacuum_naptime=2s -c autovacuum_vacuum_cost_delay=0
 }

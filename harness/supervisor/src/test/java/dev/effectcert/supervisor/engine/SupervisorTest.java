@@ -188,7 +188,8 @@ class SupervisorTest {
                 Duration.ofSeconds(20),
                 null,
                 BuiltInService.REDIS,
-                List.of(arguments.split(","))));
+                List.of(arguments.split(",")),
+                null));
 
         service.ensureRunning();
 
