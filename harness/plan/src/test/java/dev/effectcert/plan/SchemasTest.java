@@ -34,6 +34,8 @@ class SchemasTest {
             "number",
             boolean.class,
             "boolean",
+            Boolean.class,
+            "boolean",
             List.class,
             "array");
 
