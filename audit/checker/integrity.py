@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from audit.checker.bundle import compute_digest
 from audit.checker.history import History, Run
 
-RULES_VERSION = 4
+RULES_VERSION = 5
 
 
 def check_bundle_format(_history: History, run: Run) -> Iterator[str]:

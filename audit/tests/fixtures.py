@@ -70,7 +70,7 @@ def write_bundle(directory, batches_by_shard, is_closed=True, agent_count=1, cel
     (directory / "run.json").write_bytes(run)
     (directory / "schedule.json").write_bytes(b"{}")
     digests = {"runDigest": compute_digest(run), "scheduleDigest": compute_digest(b"{}")}
-    index = {"formatVersion": 3, "recordVersion": 2, **digests, "seals": ends, "exported": ends}
+    index = {"formatVersion": 5, "recordVersion": 2, **digests, "seals": ends, "exported": ends}
     (directory / "seals.json").write_text(json.dumps(index))
 
 
@@ -160,7 +160,7 @@ def build_history(directory):
 
 def build_run(directory, variant, outcome, step_count, race_count):
     verdict = {
-        "rulesVersion": 4,
+        "rulesVersion": 5,
         "outcome": outcome,
         "summary": outcome,
         "certifying": False,

@@ -116,7 +116,7 @@ def check_stage(stage: str) -> bool:
         "one signature": len({file.read_bytes() for file in directory.glob("*/certificate.sig")}) == 1,
         "logs on disk are served": kept_logs <= fetched_logs,
         "missing logs are named": "host-0.log" in fetched_logs or not had_logs or "logs" in str(warnings),
-        "changed outcome is rerun": "OUTCOME CHANGED" not in verification or "rerunId" in completion,
+        "outdated pass is rerun": "NO LONGER CERTIFYING" not in verification or "rerunId" in completion,
         "last attempt passes": last["outcome"] == "pass",
     }
     failures = [name for name, holds in checks.items() if not holds]

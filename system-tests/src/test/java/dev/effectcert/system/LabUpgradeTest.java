@@ -4,18 +4,16 @@ import static dev.effectcert.system.CommandProcess.readVerdict;
 import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.api.RunQuery;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.client.LabClient;
-import dev.effectcert.plan.legacy.Version1Migration;
-import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.transport.PortReservation;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +27,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Starts today's daemons on the disks that {@code scripts/record-lab-fixture} recorded with earlier releases. */
 @Timeout(900)
@@ -66,15 +66,8 @@ class LabUpgradeTest {
 
             assertThat(client.awaitRun(runs.get(1).runId(), _ -> {}).attempt()).isEqualTo(2);
             Path interrupted = fetchRun(client, client.getRun(runs.get(1).runId()));
-            assertThat(readVerdict(interrupted).outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
-            assertThat(readVerdict(interrupted).counts().effects()).isPositive();
-            Bundle evidence = RunOutput.openEvidence(interrupted);
-            assertThat(evidence.getPlan().getSchedule())
-                    .isEqualTo(Version1Migration.rebuildPlan(
-                                    2,
-                                    evidence.getRun().profile(),
-                                    evidence.getRun().manifest())
-                            .getSchedule());
+
+            assertUnjudged(interrupted);
 
             for (RunStatus run : runs.subList(1, 3)) {
                 RunStatus last = client.awaitRun(run.runId(), _ -> {});
@@ -90,9 +83,11 @@ class LabUpgradeTest {
         }
     }
 
-    @Test
-    void shouldFinishPublishedRunWithItsLogsAndRerunItIfTheRulesChangeItsOutcome() throws Exception {
-        Path lab = extractFixture("0.2.0");
+    @ParameterizedTest
+    @CsvSource({"0.2.0, 2", "0.3.0, 3", "0.4.0, 4"})
+    void shouldKeepPublishedVerdictsAndRerunTheInterruptedRunWithoutJudgingIt(String version, int rulesVersion)
+            throws Exception {
+        Path lab = extractFixture(version);
         // The interrupted run is then in its last attempt.
         Path configFile = lab.resolve("lab.yaml");
         assertThat(configFile).content().contains("reruns: 1");
@@ -121,10 +116,11 @@ class LabUpgradeTest {
             assertThat(output.resolve("logs/host-7.log")).exists();
             assertThat(output.resolve("logs/missing-logs.txt")).doesNotExist();
             RunVerifier.Result result = RunVerifier.verifyDirectory(output, null);
-            assertThat(result.verdict()).returns(Outcome.PASS, Verdict::outcome).returns(2, Verdict::rulesVersion);
-            boolean isChanged = result.judgedVerdict().outcome() != Outcome.PASS;
-            assertThat(published.completion().rerunId() != null).isEqualTo(isChanged);
-            assertThat(published.completion().warnings()).hasSize(isChanged ? 1 : 0);
+            assertThat(result.verdict())
+                    .returns(Outcome.PASS, Verdict::outcome)
+                    .returns(rulesVersion, Verdict::rulesVersion);
+            assertThat(published.completion().rerunId()).isNull();
+            assertThat(published.completion().warnings()).isEmpty();
 
             Path finished = fetchRun(client, runs.get(0));
             assertThat(finished.resolve("verdict.json")).hasSameBinaryContentAs(lab.resolve("verdict.json"));
@@ -135,9 +131,17 @@ class LabUpgradeTest {
                     "the end of the interrupted run",
                     () -> client.getRun(interruptedId).state().isFinal());
             RunStatus interrupted = client.getRun(interruptedId);
-            assertThat(readVerdict(fetchRun(client, interrupted)).outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+            assertUnjudged(fetchRun(client, interrupted));
             assertThat(interrupted.completion().rerunId()).isNotNull();
         }
+    }
+
+    private void assertUnjudged(Path output) throws Exception {
+        assertThat(readVerdict(output).outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+        assertThat(readVerdict(output).summary()).contains("the lab was upgraded");
+        assertThat(readVerdict(output).requirements()).allMatch(row -> row.reason() == Reason.NOT_JUDGED);
+        assertThat(runCommand(directory, "explain " + output + " 0", 3).readStdout())
+                .contains("delivered effect 1");
     }
 
     private Path extractFixture(String version) throws Exception {

@@ -74,11 +74,16 @@ final class ReportFixture {
         return writeJudgedReport(directory, evidence, verdictEditor);
     }
 
-    /** Reports on a recorded effectively-once run, because a requirement is met only with complete evidence. */
+    /** Reports on a recorded effectively-once pass, because a requirement is met only with complete evidence. */
     static String writeRecordedPass(Path directory) throws IOException {
         ArchiveExtractor.extractArchive(
-                Path.of("../harness/cli/src/test/fixtures/0.3.0-pass.tar.gz"), directory, Long.MAX_VALUE);
-        return writeJudgedReport(directory, RunOutput.openEvidence(directory), _ -> {});
+                Path.of("../harness/cli/src/test/fixtures/0.4.0-pass.tar.gz"), directory, Long.MAX_VALUE);
+        RunOutput.writeFiles(
+                directory,
+                RunOutput.readVerdict(directory).encodeJson(),
+                SigningKey.generate(),
+                new RunCommands(MARKUP, Path.of(MARKUP)));
+        return directory.resolve("report.html").toUri().toString();
     }
 
     private static String writeJudgedReport(Path directory, Bundle evidence, Consumer<ObjectNode> verdictEditor)

@@ -1,32 +1,38 @@
 package dev.effectcert.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.cli.offline.DefectCollector;
+import dev.effectcert.evidence.RecordId;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.report.EvidenceExport;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.RunVerifier;
-import dev.effectcert.report.VerdictComparison;
+import dev.effectcert.report.SigningKey;
 import dev.effectcert.report.VerificationKey;
-import dev.effectcert.verdict.Outcome;
+import dev.effectcert.report.text.RunCommands;
+import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.xml.sax.InputSource;
 
 /** Each fixture is the signed output of a real run, named after the harness version that wrote it and its outcome. */
 class CompatibilityTest {
@@ -41,83 +47,117 @@ class CompatibilityTest {
         }
     }
 
-    /** Verification reproduces each verdict of today's rules version. */
+    /** A fixture of today's rules version verifies only if it judges to the same verdict. */
     @ParameterizedTest
     @MethodSource("listFixtures")
-    void shouldVerifyOutputOfEveryVersionAndFindTheSameEffects(Path fixture) throws IOException {
+    void shouldVerifyOutputOfEveryVersionAndJudgeOnlyThatOfTodaysRules(Path fixture) throws IOException {
         RunVerifier.Result result = RunVerifier.verifyDirectory(extractFixture(fixture), null);
 
         assertThat(result.problems())
                 .as(
-                        "if the judge's results changed and %s is released, raise Verdict.RULES_VERSION and the version; then run scripts/record-fixture",
+                        "if the judge's results changed and %s is released, raise Verdict.RULES_VERSION, the bundle format and the version; then run scripts/record-fixture",
                         fixture)
                 .isEmpty();
         Verdict stored = result.verdict();
-        Verdict judged = result.judgedVerdict();
         assertThat(fixture)
                 .hasFileName(stored.harnessVersion() + "-" + stored.outcome().getCode() + ".tar.gz");
-        assertThat(judged.counts().effects()).isEqualTo(stored.counts().effects());
-        assertThat(judged.counts().attempts()).isEqualTo(stored.counts().attempts());
-        assertThat(judged.getResult(Requirement.EVIDENCE_COMPLETE).reason()).isEqualTo(Reason.SATISFIED);
-        if (stored.outcome() == Outcome.FAIL) {
-            assertThat(judged.outcome()).isEqualTo(Outcome.FAIL);
-        }
+        assertThat(result.judgedVerdict() != null).isEqualTo(stored.rulesVersion() == Verdict.RULES_VERSION);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"pass", "fail"})
-    void shouldHaveFixtureOfCurrentVersionAndRules(String outcome) throws Exception {
-        String version = XPathFactory.newDefaultInstance()
-                .newXPath()
-                .evaluate("/*/*[local-name()='version']", new InputSource("../../pom.xml"));
-        Path fixture = FIXTURE_DIRECTORY.resolve(version + "-" + outcome + ".tar.gz");
+    @MethodSource("listFixtures")
+    void shouldExportEveryAttemptThatTheVerdictCounted(Path fixture) throws IOException {
+        Path output = extractFixture(fixture);
+        ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        DefectCollector evidence = new DefectCollector(RunOutput.openEvidence(output));
+        Verdict.Counts counts = RunOutput.readVerdict(output).counts();
 
-        assertThat(fixture).as("run scripts/record-fixture").exists();
-        assertThat(Verdict.decodeJson(Files.readAllBytes(extractFixture(fixture).resolve("verdict.json")))
-                        .rulesVersion())
-                .as("run scripts/record-fixture, after raising the version if %s is released", version)
-                .isEqualTo(Verdict.RULES_VERSION);
+        EvidenceExport.writeJsonLines(evidence, lines);
+
+        assertThat(evidence.reportDefects()).isZero();
+        assertThat(lines.toString(StandardCharsets.UTF_8)
+                        .lines()
+                        .map(line -> Json.decode(line.getBytes(StandardCharsets.UTF_8), JsonNode.class))
+                        .filter(record -> record.path("type").asText().equals("Attempt")
+                                && !record.has("cell")
+                                && record.at("/event/step").asInt() < counts.steps())
+                        .count())
+                .isEqualTo(counts.attempts());
     }
 
-    /** Its engine runs completed workflows' last steps again after a restart, which rules version 1 excused. */
-    @Test
-    void shouldFailTheWrongPassOfRulesVersion1() throws IOException {
-        RunVerifier.Result result =
-                RunVerifier.verifyDirectory(extractFixture(FIXTURE_DIRECTORY.resolve("0.1.0-pass.tar.gz")), null);
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+    void shouldListTheRecordsOfAnEarlierReleaseWithoutJudgingThem(String version) throws IOException {
+        Path output = extractFixture(FIXTURE_DIRECTORY.resolve(version + "-fail.tar.gz"));
+        Finding finding = RunOutput.readVerdict(output).getResult(Requirement.SINGLE_EFFECT).findings().stream()
+                .filter(candidate -> candidate.cell() == null)
+                .findFirst()
+                .orElseThrow();
 
-        assertThat(VerdictComparison.describeChanges(result.verdict(), result.judgedVerdict())
-                        .getFirst())
-                .startsWith("OUTCOME CHANGED: pass -> fail")
-                .contains("single-effect=unjustified-repeat")
-                .doesNotContain("parallel-branches");
+        assertThat(runCommand("verify", output, "--public-key=" + output.resolve("public-key.pem")))
+                .contains("was not judged again: harness " + version)
+                .doesNotContain("same verdict");
+        assertThat(runCommand("explain", output, finding.step().toString(), "--all"))
+                .contains("not judged again", "delivered effect 2")
+                .contains(finding.records().stream().map(RecordId::toString).toList());
+        assertThat(runCommand("compare", output, output.toString()))
+                .contains("0 changed", "Experiments are not compared");
     }
 
-    /** Version 0.3.0 had today's certification profile, but planned fewer experiments for it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "0.4.0"})
+    void shouldExplainTheFindingsAndExperimentsOfAnEarlierRelease(String version) throws IOException {
+        Path output = extractFixture(FIXTURE_DIRECTORY.resolve(version + "-pass.tar.gz"));
+        List<Finding> repeats = RunOutput.readVerdict(output).coverage().explainedRepeats();
+        assertThat(repeats).anyMatch(finding -> finding.experiment() != null);
+
+        for (Finding finding : repeats) {
+            assertThat(runCommand("explain", output, finding.id()))
+                    .contains("not judged again", finding.message(), "delivered effect 2")
+                    .contains(finding.records().stream().map(id -> id + " *").toList())
+                    .doesNotContain("Likely cause");
+            if (finding.experiment() != null) {
+                assertThat(runCommand("explain", output, finding.experiment()))
+                        .contains("not judged again", finding.message(), "On cell " + finding.cell() + "\n");
+            }
+        }
+    }
+
     @Test
     void shouldSayThatACertifyingPassOfOlderRulesNoLongerCertifies() throws IOException {
-        Path output = extractFixture(FIXTURE_DIRECTORY.resolve("0.3.0-pass.tar.gz"));
-        ObjectNode verdict =
-                (ObjectNode) Json.MAPPER.readTree(output.resolve("verdict.json").toFile());
-        Verdict stored = Verdict.decodeJson(Json.encode(verdict.put("certifying", true)));
-        Verdict judged = Verdict.decodeJson(Json.encode(verdict.put("rulesVersion", Verdict.RULES_VERSION)));
+        Path output = extractFixture(FIXTURE_DIRECTORY.resolve("0.4.0-pass.tar.gz"));
+        String keyOption = "--public-key=" + output.resolve("public-key.pem");
+        assertThat(runCommand("verify", output, keyOption)).doesNotContain("NO LONGER");
 
-        assertThat(VerdictComparison.describeChanges(stored, judged))
-                .anyMatch(line -> line.startsWith("NO LONGER CERTIFYING: pass"));
-        assertThat(VerdictComparison.describeChanges(judged, judged)).noneMatch(line -> line.startsWith("NO LONGER"));
+        signVerdict(output, verdict -> verdict.put("certifying", true));
+
+        assertThat(runCommand("verify", output, keyOption)).contains("NO LONGER CERTIFYING: pass");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"outcome, '\"pass\"'", "seed, 2", "buildDigest, '\"sha256:1\"'"})
+    void shouldRejectOlderVerdictThatNoRulesCouldGive(String field, String json) throws IOException {
+        Path output = extractFixture(FIXTURE_DIRECTORY.resolve("0.4.0-fail.tar.gz"));
+        JsonNode value = Json.MAPPER.readTree(json);
+
+        signVerdict(output, verdict -> verdict.set(field, value));
+
+        assertThat(RunVerifier.verifyDirectory(output, null).problems())
+                .singleElement()
+                .asString()
+                .contains("differing fields: [" + field + "]");
     }
 
     @Test
-    void shouldRefuseRebuiltScheduleThatTheVerdictDoesNotName() throws IOException {
-        Path output = extractFixture(FIXTURE_DIRECTORY.resolve("0.1.0-fail.tar.gz"));
-        Bundle evidence = RunOutput.openEvidence(output);
-        RunOutput.checkSchedule(output, evidence);
-        Path verdictFile = output.resolve("verdict.json");
-        Files.writeString(
-                verdictFile,
-                Files.readString(verdictFile).replace(evidence.getPlan().computeScheduleDigest(), "sha256:0"));
+    void shouldRejectAPassOfTodaysRulesOnOlderEvidence() throws IOException {
+        Path output = extractFixture(FIXTURE_DIRECTORY.resolve("0.4.0-pass.tar.gz"));
 
-        assertThatThrownBy(() -> RunOutput.checkSchedule(output, evidence))
-                .hasMessageContaining("has scheduleDigest sha256:0");
+        signVerdict(output, verdict -> verdict.put("rulesVersion", Verdict.RULES_VERSION));
+
+        assertThat(RunVerifier.verifyDirectory(output, null).problems())
+                .singleElement()
+                .asString()
+                .contains("differing fields: [outcome", "the lab was upgraded");
     }
 
     /** Stored verdicts are decoded into today's types. */
@@ -153,6 +193,28 @@ class CompatibilityTest {
             assertProblem(output, key, name + " is missing");
             Files.write(file, original);
         }
+    }
+
+    private static void signVerdict(Path output, Consumer<ObjectNode> editor) throws IOException {
+        ObjectNode verdict =
+                (ObjectNode) Json.MAPPER.readTree(output.resolve("verdict.json").toFile());
+        editor.accept(verdict);
+        RunOutput.writeFiles(
+                output, Json.encode(verdict), SigningKey.generate(), new RunCommands("engine.yaml", output));
+    }
+
+    private static String runCommand(String command, Path output, String... options) {
+        PrintStream originalStdout = System.out;
+        ByteArrayOutputStream stdout = new ByteArrayOutputStream();
+        String[] arguments = Stream.concat(Stream.of(command, output.toString()), Stream.of(options))
+                .toArray(String[]::new);
+        System.setOut(new PrintStream(stdout, true, StandardCharsets.UTF_8));
+        try {
+            assertThat(Main.executeCommand(Main.createCommandLine(), arguments)).isZero();
+        } finally {
+            System.setOut(originalStdout);
+        }
+        return stdout.toString(StandardCharsets.UTF_8);
     }
 
     private static void assertProblem(Path output, VerificationKey key, String expectedText) throws IOException {

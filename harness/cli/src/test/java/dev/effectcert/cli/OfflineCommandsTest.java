@@ -170,22 +170,15 @@ class OfflineCommandsTest {
     }
 
     @Test
-    void shouldPrintWhatTodaysRulesMakeOfAnOlderPass() throws IOException {
+    void shouldJudgeEvidenceOfTodaysFormatWhateverRulesTheVerdictNames() throws IOException {
         ObjectNode verdict = (ObjectNode)
                 Json.MAPPER.readTree(directory.resolve("verdict.json").toFile());
-        verdict.put("outcome", "pass").put("certifying", true).remove("rulesVersion");
+        verdict.put("outcome", "pass").remove("rulesVersion");
         verdict.get("requirements")
                 .forEach(row -> ((ObjectNode) row).put("status", "met").put("reason", "satisfied"));
         signVerdict(Json.encode(verdict));
 
-        assertThat(runCommand(0, "verify"))
-                .contains("follows rules version 1", "NO LONGER CERTIFYING: pass (run run,")
-                .containsPattern(
-                        "(?m)^OUTCOME CHANGED: pass -> runner_blocked \\(run run, rules version 1 -> \\d+\\) evidence-complete=\\S+")
-                .containsPattern("(?m)^  evidence-complete: met \\(satisfied\\) -> runner_blocked");
-
-        Files.writeString(directory.resolve("junit.xml"), "");
-        assertThat(runCommand(1, "verify")).contains("NOT VERIFIED", "junit.xml was altered");
+        assertThat(runCommand(1, "verify")).contains("NOT VERIFIED", "differing fields: [rulesVersion, outcome");
     }
 
     @Test

@@ -174,6 +174,9 @@ public final class RunExecution implements AutoCloseable {
     }
 
     private Verdict judgeEvidence(Bundle evidence) throws InterruptedException {
+        if (!evidence.hasCurrentFormat()) {
+            return UnjudgedVerdict.createAbandoned(evidence);
+        }
         return runLimited(Task.JUDGMENT, () -> {
                     reporter.reportStage("judging");
                     return Judge.judgeEvidence(new HeapLimitedEvidence(evidence));
@@ -254,8 +257,7 @@ public final class RunExecution implements AutoCloseable {
                 outputDirectory, evidence, verdictJson, context.signingKey(), renderReport(evidence, verdict));
         List<String> missingLogs = earlyMissingLogs != null ? earlyMissingLogs : collectLogs();
         RunResult result = new RunResult(verdict, true, abortCause);
-        boolean hasOlderRules = verdict.rulesVersion() < Verdict.RULES_VERSION && !UnjudgedVerdict.isAbandoned(verdict);
-        files.saveResults(result, hasOlderRules ? judgeEvidence(evidence) : verdict, missingLogs);
+        files.saveResults(result, missingLogs);
         agents.excludeSilent().sendToAvailable(agent -> agent.getClient().releaseRun());
         return result;
     }

@@ -55,11 +55,9 @@ public interface RunFiles {
     /**
      * Called with a complete output directory, before the agents delete their logs.
      *
-     * @param currentVerdict what this version's rules make of the evidence; the published verdict unless that has older rules
      * @param missingLogs one sentence for each agent whose logs are incomplete
      */
-    void saveResults(RunResult result, Verdict currentVerdict, List<String> missingLogs)
-            throws IOException, InterruptedException;
+    void saveResults(RunResult result, List<String> missingLogs) throws IOException, InterruptedException;
 
     /** A run on one machine: the build runs in place, and the output directory is the only copy of the results. */
     record Local(String engine, Path buildDirectory, Path outputDirectory) implements RunFiles {
@@ -102,6 +100,6 @@ public interface RunFiles {
         public void recordPublication(Verdict verdict) {}
 
         @Override
-        public void saveResults(RunResult result, Verdict currentVerdict, List<String> missingLogs) {}
+        public void saveResults(RunResult result, List<String> missingLogs) {}
     }
 }

@@ -3,7 +3,6 @@ package dev.effectcert.plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.ScenarioCatalog;
-import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
@@ -95,7 +94,18 @@ public final class Plan {
                         Thresholds.derive(profile.windows(), manifest.timings()),
                         Payloads.Settings.derive(seed, profile.load()),
                         Collections.emptySortedSet()),
-                new Schedule(List.of(), List.of(), List.of(), scenarios, List.of(), List.of(), PairSchedule.EMPTY),
+                new Schedule(List.of(), List.of(), List.of(), scenarios, List.of(), List.of()),
+                plan -> Sha256.digestBytes(plan.encodeSchedule()));
+    }
+
+    /** Creates a plan without workflows, for a run of release 0.1.0, which stored no schedule. */
+    public static Plan createEmpty(long seed, Profile profile, Manifest manifest) {
+        return fromSchedule(
+                seed,
+                profile,
+                manifest,
+                new Schedule(List.of(), List.of(), List.of()),
+                Collections.emptySortedSet(),
                 plan -> Sha256.digestBytes(plan.encodeSchedule()));
     }
 

@@ -1,8 +1,6 @@
 package dev.effectcert.plan;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.effectcert.plan.experiment.Scenario;
-import dev.effectcert.plan.legacy.PairSchedule;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -11,7 +9,6 @@ import java.util.TreeSet;
  * The draws of the planner.
  *
  * @param scenarios these run on cells; all else concerns the main deployment
- * @param pairs empty, except in a run of bundle format 1 or 2
  */
 public record Schedule(
         List<HostGroup> groups,
@@ -19,18 +16,17 @@ public record Schedule(
         List<Race> controlRaces,
         List<Scenario> scenarios,
         List<Fault> faults,
-        List<PlannedWorkflow> workflows,
-        @JsonIgnore PairSchedule pairs) {
+        List<PlannedWorkflow> workflows) {
 
     /** Creates a schedule without races or scenarios. */
     public Schedule(List<HostGroup> groups, List<Fault> faults, List<PlannedWorkflow> workflows) {
-        this(groups, List.of(), List.of(), List.of(), faults, workflows, PairSchedule.EMPTY);
+        this(groups, List.of(), List.of(), List.of(), faults, workflows);
     }
 
     /** Returns a new set of the steps that are held at their gates. */
     public SortedSet<Integer> collectAnchoredSteps() {
         SortedSet<Integer> steps = new TreeSet<>();
-        pairs.listScenariosAndSpares().forEach(scenario -> steps.add(scenario.step()));
+
         faults.stream()
                 .filter(fault -> fault.anchor() == Fault.Anchor.AFTER_CLAIM)
                 .forEach(fault -> steps.add(fault.step()));

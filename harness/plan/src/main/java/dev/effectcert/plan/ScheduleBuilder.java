@@ -3,7 +3,6 @@ package dev.effectcert.plan;
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.ScenarioCatalog;
-import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
@@ -17,10 +16,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Draws a schedule from a seed. The migration of bundle format 1 depends on the order of the draws. */
+/** Draws a schedule from a seed.  */
 public final class ScheduleBuilder {
     private static final int CONTROL_RACES_PER_GROUP = 4;
     private static final int CONTROL_WORKFLOW_STEPS = 3;
@@ -35,12 +35,6 @@ public final class ScheduleBuilder {
             Fault.Anchor.WORKFLOW_STARTED);
     private static final List<Partition.Target> LOAD_PARTITION_TARGETS =
             List.of(Partition.Target.SERVICES, Partition.Target.WITNESS, Partition.Target.ALL);
-
-    /** Adds the workflows and faults that bundle format 1 had between the races and the load. */
-    @FunctionalInterface
-    public interface PairPlanner {
-        PairSchedule planPairs(List<HostGroup> groups, ScheduleDraft draft, Random random);
-    }
 
     private record FaultTemplate(
             Fault.Kind kind, Fault.Anchor anchor, @Nullable Partition partition) {
@@ -69,12 +63,9 @@ public final class ScheduleBuilder {
     }
 
     Schedule buildSchedule() {
-        addGroups();
-        addIdleRaces(/* holdsLaterReplies= */ true);
         return buildSchedule(
                 ScenarioCatalog.listScenarios(manifest, profile.faults().stagedRounds()),
-                (_, _, _) -> PairSchedule.EMPTY,
-                listLoadFaultDurations(manifest.timings()),
+                (_, _) -> {},
                 profile.findExperiments().isPresent() && !manifest.services().isEmpty());
     }
 
@@ -88,20 +79,13 @@ public final class ScheduleBuilder {
                 longDuration);
     }
 
-    /** Builds a schedule of bundle format 1. */
+    /** {@code extension} may add workflows and faults between the races and the load, as the judge's tests do. */
     public Schedule buildSchedule(
-            List<Scenario> scenarios, PairPlanner pairPlanner, List<Duration> loadFaultDurations) {
+            List<Scenario> scenarios, BiConsumer<List<HostGroup>, ScheduleDraft> extension, boolean crashesServices) {
         addGroups();
-        addIdleRaces(/* holdsLaterReplies= */ false);
-        return buildSchedule(scenarios, pairPlanner, loadFaultDurations, /* crashesServices= */ false);
-    }
-
-    private Schedule buildSchedule(
-            List<Scenario> scenarios,
-            PairPlanner pairPlanner,
-            List<Duration> loadFaultDurations,
-            boolean crashesServices) {
-        PairSchedule pairs = pairPlanner.planPairs(groups, draft, random);
+        addIdleRaces();
+        extension.accept(groups, draft);
+        List<Duration> loadFaultDurations = listLoadFaultDurations(manifest.timings());
         List<PlannedWorkflow> load = addLoad();
         int hostFaultCount = addLoadFaults(load, loadFaultDurations);
         if (crashesServices) {
@@ -113,8 +97,7 @@ public final class ScheduleBuilder {
                 createControlRaces(),
                 scenarios,
                 draft.getFaults(),
-                draft.getWorkflows(),
-                pairs);
+                draft.getWorkflows());
     }
 
     private void addGroups() {
@@ -133,8 +116,8 @@ public final class ScheduleBuilder {
         }
     }
 
-    /** If {@code holdsLaterReplies}, a race that holds each follower at another reply has the greatest width. */
-    private void addIdleRaces(boolean holdsLaterReplies) {
+    /** A race that holds each follower at another reply has the greatest width. */
+    private void addIdleRaces() {
         Profile.Races counts = profile.races();
         for (int width : drawRaceWidths(counts.lockstep())) {
             addIdleRace(Race.Order.LOCKSTEP, getNextRaceGroup().drawHosts(random, width), 0);
@@ -143,9 +126,7 @@ public final class ScheduleBuilder {
         for (int index = 0; index < staggeredWidths.size(); index++) {
             Race.Order order = index % 2 == 0 ? Race.Order.AFTER_CLAIM : Race.Order.AFTER_COMPLETION;
             int heldReply = (index / 2) % (Race.MAX_HELD_REPLY + 1);
-            int width = holdsLaterReplies && heldReply == Race.MAX_HELD_REPLY
-                    ? counts.widths().lastKey()
-                    : staggeredWidths.get(index);
+            int width = heldReply == Race.MAX_HELD_REPLY ? counts.widths().lastKey() : staggeredWidths.get(index);
             addIdleRace(order, getNextRaceGroup().drawHosts(random, width), heldReply);
         }
         for (int width : drawRaceWidths(counts.latecomer())) {

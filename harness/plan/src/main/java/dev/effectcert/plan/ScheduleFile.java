@@ -1,5 +1,6 @@
 package dev.effectcert.plan;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -9,8 +10,6 @@ import com.fasterxml.jackson.databind.cfg.MutableConfigOverride;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.effectcert.plan.experiment.Scenario;
-import dev.effectcert.plan.legacy.PairScenario;
-import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import java.io.IOException;
@@ -18,16 +17,16 @@ import java.util.List;
 
 /** The content of a bundle's {@code schedule.json}. Stored files must stay readable, so a new field needs a default.
  *
- * @param scenarios empty since format 3, like {@code spareRounds}
  * @param cellScenarios decoded like the experiments in the records, which have optional fields
  */
+// Formats 2 to 4 have these fields, for scenarios that ran on the main deployment.
+@JsonIgnoreProperties({"scenarios", "spareRounds"})
 record ScheduleFile(
         PlanSettings settings,
         List<HostGroup> groups,
         List<Race> races,
         List<Race> controlRaces,
-        List<PairScenario> scenarios,
-        List<List<PairScenario>> spareRounds,
+
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<JsonNode> cellScenarios,
         List<Fault> faults,
         WorkflowColumns workflows) {
@@ -63,8 +62,6 @@ record ScheduleFile(
                 schedule.groups(),
                 schedule.races(),
                 schedule.controlRaces(),
-                schedule.pairs().scenarios(),
-                schedule.pairs().spareRounds(),
                 schedule.scenarios().stream()
                         .<JsonNode>map(Json.MAPPER::valueToTree)
                         .toList(),
@@ -81,7 +78,6 @@ record ScheduleFile(
                         .map(tree -> Json.MAPPER.convertValue(tree, Scenario.class))
                         .toList(),
                 faults,
-                workflows.toWorkflows(),
-                new PairSchedule(scenarios, spareRounds));
+                workflows.toWorkflows());
     }
 }

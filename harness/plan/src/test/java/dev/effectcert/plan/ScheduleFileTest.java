@@ -31,7 +31,6 @@ class ScheduleFileTest {
     @CsvSource({
         "'', races, races",
         "'', faults, faults",
-        "'', spareRounds, spareRounds",
         "'', workflows, workflows",
         "/settings, gatedSteps, settings.gatedSteps",
         "/settings, certifying, settings.certifying",

@@ -61,6 +61,9 @@ public final class RunOutput {
             Verdict verdict,
             SigningKey key,
             RunCommands commands) {
+        if (!evidence.hasCurrentFormat()) {
+            return renderPlainReport(evidence.getRun(), verdict, key, commands);
+        }
         return HtmlReport.renderPublished(
                 verdict,
                 evidence,
@@ -88,7 +91,7 @@ public final class RunOutput {
             throw new IOException("the evidence in %s has digest %s, but the verdict was judged from %s"
                     .formatted(outputDirectory, evidence.getDigest(), verdict.evidenceDigest()));
         }
-        checkScheduleDigest(evidence, verdict.scheduleDigest());
+        checkScheduleDigest(evidence, verdict);
         writeReports(outputDirectory, verdict, evidence.getRun(), html);
         Files.writeString(
                 outputDirectory.resolve(PUBLIC_KEY_FILE),
@@ -151,25 +154,14 @@ public final class RunOutput {
         return Verdict.decodeJson(Files.readAllBytes(file));
     }
 
-    /** Throws {@link InvalidInputException} if the directory has a verdict that names another schedule than {@code evidence} has. */
-    public static void checkSchedule(Path outputDirectory, Bundle evidence) throws IOException {
-        // The evidence digest covers a stored schedule, but not one that was rebuilt.
-        Path verdictFile = outputDirectory.resolve(VERDICT_FILE);
-        if (!evidence.hasStoredSchedule() && Files.exists(verdictFile)) {
-            checkScheduleDigest(
-                    evidence,
-                    Json.MAPPER
-                            .readTree(verdictFile.toFile())
-                            .path("scheduleDigest")
-                            .asText());
+    static void checkScheduleDigest(Bundle evidence, Verdict verdict) {
+        if (!evidence.hasStoredSchedule()) {
+            return;
         }
-    }
-
-    static void checkScheduleDigest(Bundle evidence, String expectedDigest) {
         String digest = evidence.getPlan().computeScheduleDigest();
-        if (!digest.equals(expectedDigest)) {
+        if (!digest.equals(verdict.scheduleDigest())) {
             throw new InvalidInputException("%s has scheduleDigest %s, but the schedule of the evidence has %s"
-                    .formatted(VERDICT_FILE, expectedDigest, digest));
+                    .formatted(VERDICT_FILE, verdict.scheduleDigest(), digest));
         }
     }
 

@@ -23,7 +23,7 @@ public final class RunVerifier {
      *
      * @param key the key that the signature was checked against; null if there was none
      * @param verdict the stored verdict; null if there is a problem
-     * @param judgedVerdict what today's rules make of the evidence; null if there is a problem or it was not judged
+     * @param judgedVerdict what today's rules make of the evidence; null if there is a problem, or it was not judged, as that of an earlier release never is
      * @param isUnsupported whether the only problem is a signed version number that this harness does not know
      */
     public record Result(
@@ -115,23 +115,33 @@ public final class RunVerifier {
         return evidence;
     }
 
-    /** Returns the verdict of today's rules, or null if {@code stored} judged nothing. */
+    /** Returns the verdict of today's rules, or null if the evidence was not judged. */
     private @Nullable Verdict checkVerdict(Verdict stored, Certificate certificate, Bundle evidence) {
-        RunOutput.checkScheduleDigest(evidence, stored.scheduleDigest());
+        RunOutput.checkScheduleDigest(evidence, stored);
+        boolean isEarlier = !evidence.hasCurrentFormat() && stored.rulesVersion() < Verdict.RULES_VERSION;
         Verdict judged =
                 reproduceVerdict(stored, evidence).withTotalMs(stored.timings().totalMs());
-        List<String> fields = VerdictComparison.listContradictedFields(stored, judged);
+        List<String> fields = isEarlier
+                ? VerdictComparison.listImpossibleFields(stored, judged)
+                : VerdictComparison.listDifferingFields(stored, judged);
         if (!fields.isEmpty()) {
             problems.add(
-                    "the evidence judges to a different verdict than %s, which harness version %s wrote; differing fields: %s; judged now: %s"
-                            .formatted(RunOutput.VERDICT_FILE, stored.harnessVersion(), fields, judged.summary()));
+                    isEarlier
+                            ? "%s contradicts itself or the evidence; differing fields: %s"
+                                    .formatted(RunOutput.VERDICT_FILE, fields)
+                            : "the evidence judges to a different verdict than %s, which harness version %s wrote; differing fields: %s; judged now: %s"
+                                    .formatted(
+                                            RunOutput.VERDICT_FILE, stored.harnessVersion(), fields, judged.summary()));
         } else if (!certificate.matchesVerdict(stored, evidence.getRun())) {
             problems.add(RunOutput.CERTIFICATE_FILE + " states an outcome or settings that differ from the evidence");
         }
-        return UnjudgedVerdict.isAbandoned(stored) && !UnjudgedVerdict.isCancelled(stored) ? null : judged;
+        return UnjudgedVerdict.isAbandoned(judged) && !UnjudgedVerdict.isCancelled(judged) ? null : judged;
     }
 
     private static Verdict reproduceVerdict(Verdict stored, Bundle evidence) {
+        if (!evidence.hasCurrentFormat()) {
+            return UnjudgedVerdict.createAbandoned(evidence);
+        }
         if (UnjudgedVerdict.isCancelled(stored)) {
             Verdict judged = Judge.judgeEvidence(evidence);
             return judged.outcome() == Outcome.PASS ? UnjudgedVerdict.createCancelled(judged) : judged;

@@ -19,16 +19,23 @@ public final class UnjudgedVerdict {
     private static final String ABANDONED_SUMMARY =
             "The outcome is runner_blocked, because no coordinator finished judging the evidence.";
 
+    private static final String UPGRADED_SUMMARY =
+            "The outcome is runner_blocked, because the lab was upgraded during the run.";
+
     private UnjudgedVerdict() {}
 
-    /** Returns the verdict that a lab publishes when it abandons the judgment of {@code evidence}. */
+    /** Returns the verdict that a lab publishes if it cannot judge {@code evidence}. */
     public static Verdict createAbandoned(Bundle evidence) {
+        boolean isCurrent = evidence.hasCurrentFormat();
         return createVerdict(
                 evidence.getRun(),
                 evidence.getPlan(),
                 evidence.getDigest(),
-                ABANDONED_SUMMARY,
-                "judging this run timed out, or ended several coordinators in a row; their heap may be too small");
+                isCurrent ? ABANDONED_SUMMARY : UPGRADED_SUMMARY,
+                isCurrent
+                        ? "judging this run timed out, or ended several coordinators in a row; their heap may be too small"
+                        : "harness %s recorded the evidence, which lacks records that rules version %s needs"
+                                .formatted(evidence.getRun().harnessVersion(), Verdict.RULES_VERSION));
     }
 
     /** Withdraws the results of {@code judged}, whose run was cancelled after its seal. Its counts and coverage remain true. */

@@ -125,22 +125,6 @@ class RunVerifierTest {
         assertThat(listProblems()).singleElement().asString().contains(expectedProblem);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "'\"fail\"', '\"pass\"', differing fields: [outcome]",
-        "'\"seed\" : 1', '\"seed\" : 2', differing fields: [seed]",
-        "'sha256:0\"', 'sha256:1\"', differing fields: [buildDigest]"
-    })
-    void shouldRejectOlderVerdictThatNoRulesCouldGive(String target, String replacement, String expectedProblem)
-            throws IOException {
-        String json = Files.readString(directory.resolve("verdict.json"))
-                .replaceFirst("\"rulesVersion\" : \\d+,", "")
-                .replace(target, replacement);
-        RunOutput.writeFiles(directory, json.getBytes(StandardCharsets.UTF_8), SampleRun.KEY, SampleRun.COMMANDS);
-
-        assertThat(listProblems()).singleElement().asString().contains(expectedProblem);
-    }
-
     @Test
     void shouldTellNewerBundleFormatFromAlteredOne() throws IOException {
         Path index = Files.writeString(directory.resolve("evidence/seals.json"), "{\"formatVersion\":99}");

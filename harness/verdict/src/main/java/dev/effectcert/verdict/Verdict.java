@@ -53,8 +53,8 @@ public record Verdict(
 
     public static final int FORMAT_VERSION = 1;
 
-    /** Raise it when released evidence would get a verdict that differs in more than its summary and messages. */
-    public static final int RULES_VERSION = 4;
+    /** Raise it, with the bundle format, when released evidence would get a verdict that differs in more than its prose. */
+    public static final int RULES_VERSION = 5;
 
     private static final String RULES_VERSION_FIELD = "rulesVersion";
 

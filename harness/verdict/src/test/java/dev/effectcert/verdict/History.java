@@ -106,8 +106,7 @@ final class History {
                 schedule.controlRaces(),
                 schedule.scenarios(),
                 schedule.faults(),
-                workflows,
-                schedule.pairs());
+                workflows);
         RunDescription run = base.run;
         return new History(
                 run,

@@ -2,25 +2,16 @@ package dev.effectcert.verdict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
-import dev.effectcert.evidence.event.RunEvent.ScenarioEnded;
-import dev.effectcert.evidence.event.ScenarioResult;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
-import dev.effectcert.plan.legacy.PairScenario;
-import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ScenarioCoverageTest {
     private static final Experiment CRASH = CellScript.createExperiment(ActionKind.CRASH_HOST);
@@ -84,26 +75,6 @@ class ScenarioCoverageTest {
                         .getFirst()
                         .message())
                 .endsWith("The scenario is crash/after-claim.");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0.2.0, STAGED, false", "0.2.0, DISTURBED, true", "0.2.0, INAPPLICABLE, true", "0.1.0, STAGED, true"})
-    void shouldRequireTheConfirmedScenariosOfAStoredRun(
-            String harnessVersion, ScenarioResult result, boolean isBlocked) {
-        ObjectNode run = Json.MAPPER.valueToTree(History.create().run);
-        History history = new History(
-                        Json.MAPPER.convertValue(run.put("harnessVersion", harnessVersion), RunDescription.class))
-                .addEvents(0, 0, new ScenarioEnded(0, result));
-        ObjectNode schedule = Json.decode(history.plan.encodeSchedule(), ObjectNode.class);
-        schedule.putArray("scenarios")
-                .addPOJO(new PairScenario(0, "slow-step", PairScenario.Kind.SLOW_STEP, 0, 0, 0, 0, 1, null, null));
-        schedule.remove("cellScenarios");
-        Plan plan = Plan.decodeSchedule(Json.encode(schedule), history.run.profile(), history.run.manifest());
-
-        assertThat(Judge.judgeEvidence(history.toEvidence().withPlan(plan))
-                        .getResult(Requirement.SINGLE_EFFECT)
-                        .reason())
-                .isEqualTo(isBlocked ? Reason.SCENARIO_NOT_STAGED : Reason.SATISFIED);
     }
 
     private static History missScenario(Scenario scenario) {

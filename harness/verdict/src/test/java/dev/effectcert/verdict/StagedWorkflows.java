@@ -22,7 +22,6 @@ import dev.effectcert.plan.Schedule;
 import dev.effectcert.plan.ScheduleBuilder;
 import dev.effectcert.plan.ScheduleDraft;
 import dev.effectcert.plan.experiment.Scenario;
-import dev.effectcert.plan.legacy.PairSchedule;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.history.RunHistory;
@@ -58,7 +57,7 @@ record StagedWorkflows(History history) {
 
     static Plan createPlan(RunDescription run, List<Scenario> scenarios) {
         Schedule schedule = new ScheduleBuilder(run.seed(), run.profile(), run.manifest())
-                .buildSchedule(scenarios, (groups, draft, _) -> addWorkflows(groups, draft), List.of());
+                .buildSchedule(scenarios, StagedWorkflows::addWorkflows, /* crashesServices= */ false);
         SortedSet<Integer> gatedSteps = schedule.collectAnchoredSteps();
         schedule.races().forEach(race -> gatedSteps.add(race.step()));
         Stream.of(Role.values()).forEach(role -> gatedSteps.add(getStep(schedule, role)));
@@ -79,7 +78,7 @@ record StagedWorkflows(History history) {
         return workflow.firstStep() + (workflow.branched() ? 1 : 0);
     }
 
-    private static PairSchedule addWorkflows(List<HostGroup> groups, ScheduleDraft draft) {
+    private static void addWorkflows(List<HostGroup> groups, ScheduleDraft draft) {
         for (Role role : Role.values()) {
             int step = draft.addWorkflow(
                             PlannedWorkflow.Purpose.SCENARIO,
@@ -98,7 +97,6 @@ record StagedWorkflows(History history) {
                 case BRANCHES, SLOW_STEP -> {}
             }
         }
-        return PairSchedule.EMPTY;
     }
 
     private static void addSpareFaults(ScheduleDraft draft, int group, int step) {

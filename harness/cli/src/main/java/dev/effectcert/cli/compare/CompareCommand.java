@@ -20,10 +20,12 @@ public final class CompareCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         StoredRun before = new StoredRun(beforeDirectory);
         StoredRun after = new StoredRun(afterDirectory);
-        System.out.print(TerminalText.escapeControls(RunComparison.compareVerdicts(
-                        before.getVerdict(), after.getVerdict())
-                + RunComparison.compareExperiments(
-                        before.getCells().experiments(), after.getCells().experiments())));
+        String experiments = before.hasCurrentFormat() && after.hasCurrentFormat()
+                ? RunComparison.compareExperiments(
+                        before.getCells().experiments(), after.getCells().experiments())
+                : "\nExperiments are not compared, because the evidence of an earlier release is not judged again.\n";
+        System.out.print(TerminalText.escapeControls(
+                RunComparison.compareVerdicts(before.getVerdict(), after.getVerdict()) + experiments));
         return Math.max(
                 before.getEvidence().reportDefects(), after.getEvidence().reportDefects());
     }

@@ -29,6 +29,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "explain", description = "Prints the history of one step, finding or experiment from a run's evidence.")
 public final class ExplainCommand implements Callable<Integer> {
+    private static final String UNJUDGED_NOTICE =
+            "An earlier release recorded this evidence, so its records are listed but not judged again.\n";
+
     @Parameters(index = "0", paramLabel = "DIR", description = "The output directory of a run.")
     Path outputDirectory = Path.of("");
 
@@ -49,16 +52,26 @@ public final class ExplainCommand implements Callable<Integer> {
         }
         StoredRun run = new StoredRun(outputDirectory);
         Finding finding = run.findFinding(target).orElse(null);
-        return printText(run.getEvidence(), finding == null ? explainExperiment(run) : explainFinding(run, finding));
+        if (finding == null) {
+            return printText(run.getEvidence(), explainExperiment(run));
+        }
+        return printText(
+                run.getEvidence(),
+                run.hasCurrentFormat() ? explainFinding(run, finding) : explainUnjudgedFinding(run, finding));
     }
 
     private int explainStep(int step) throws IOException {
         Bundle bundle = RunOutput.openEvidence(outputDirectory);
         ForkJoinTask<?> hashing = ForkJoinTask.adapt(bundle::hashStreams).fork();
         Plan plan = bundle.getPlan();
-        RunOutput.checkSchedule(outputDirectory, bundle);
+
         hashing.join();
         DefectCollector evidence = new DefectCollector(bundle);
+        if (!bundle.hasCurrentFormat()) {
+            return printText(
+                    evidence,
+                    UNJUDGED_NOTICE + "\n" + formatEvents(UnjudgedEvidence.describeStep(evidence, step, List.of())));
+        }
         StepHistory history = StepHistories.loadHistories(evidence, plan, List.of(step))
                 .firstEntry()
                 .getValue();
@@ -94,19 +107,37 @@ public final class ExplainCommand implements Callable<Integer> {
                         : "\nThe engine's output about this step:\n" + String.join("\n", logLines) + "\n");
     }
 
+    private String explainUnjudgedFinding(StoredRun run, Finding finding) {
+        List<StepEvent> events = UnjudgedEvidence.describeFinding(run.getEvidence(), finding);
+        Set<RecordId> citedRecords = Set.copyOf(finding.records());
+        return "%s%s (%s): %s\n"
+                        .formatted(
+                                UNJUDGED_NOTICE, finding.id(), finding.reason().getCode(), finding.message())
+                + (events.isEmpty()
+                        ? "Cited records: " + finding.records() + "\n"
+                        : "\nThe finding cites the records with a *.\n\n"
+                                + formatTable(selectEvents(events, citedRecords), citedRecords));
+    }
+
     private String explainExperiment(StoredRun run) {
         ExperimentResult result = run.getExperiment(target);
-        StringBuilder text = new StringBuilder("Experiment %s: %s. %s\n"
-                .formatted(
-                        target,
-                        Formats.formatConstant(result.getGrade()),
-                        result.experiment().describeExperiment()));
+        boolean isJudged = run.hasCurrentFormat();
+        StringBuilder text = new StringBuilder(isJudged ? "" : UNJUDGED_NOTICE)
+                .append("Experiment %s%s. %s\n"
+                        .formatted(
+                                target,
+                                isJudged ? ": " + Formats.formatConstant(result.getGrade()) : "",
+                                result.experiment().describeExperiment()));
         result.findings().forEach(finding -> text.append(finding.message()).append('\n'));
         for (ExperimentResult.CellAttempt entry : result.attempts()) {
-            text.append("\nOn cell %s: %s\n"
+            text.append("\nOn cell %s%s\n"
                             .formatted(
                                     entry.cell().getCell(),
-                                    Formats.formatConstant(entry.attempt().status())))
+                                    isJudged
+                                            ? ": "
+                                                    + Formats.formatConstant(
+                                                            entry.attempt().status())
+                                            : ""))
                     .append(formatEvents(CellHistories.describeAttempt(entry.cell(), entry.attempt())));
         }
         return text.toString();

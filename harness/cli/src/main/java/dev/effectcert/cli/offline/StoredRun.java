@@ -1,5 +1,6 @@
 package dev.effectcert.cli.offline;
 
+import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.verdict.Finding;
@@ -18,11 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** The output directory of a published run. Its signature is not checked. Confined to one thread. */
 public final class StoredRun {
     private final DefectCollector evidence;
+    private final boolean hasCurrentFormat;
     private final Verdict verdict;
     private @Nullable JudgedCells cells;
 
     public StoredRun(Path outputDirectory) throws IOException {
-        evidence = new DefectCollector(RunOutput.openEvidence(outputDirectory));
+        Bundle bundle = RunOutput.openEvidence(outputDirectory);
+        evidence = new DefectCollector(bundle);
+        hasCurrentFormat = bundle.hasCurrentFormat();
         verdict = RunOutput.readVerdict(outputDirectory);
     }
 
@@ -34,10 +38,17 @@ public final class StoredRun {
         return verdict;
     }
 
-    /** The first call judges them, by today's rules. */
+    /** See {@link Bundle#hasCurrentFormat}. */
+    public boolean hasCurrentFormat() {
+        return hasCurrentFormat;
+    }
+
+    /** The first call judges them. Those of an earlier release have only the findings that the verdict lists. */
     public JudgedCells getCells() {
         if (cells == null) {
-            cells = ExperimentJudge.judgeCells(evidence);
+            cells = hasCurrentFormat
+                    ? ExperimentJudge.judgeCells(evidence)
+                    : UnjudgedEvidence.readCells(evidence, streamFindings().toList());
         }
         return cells;
     }

@@ -4,8 +4,8 @@ import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.Installation;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.report.RunVerifier;
-import dev.effectcert.report.VerdictComparison;
 import dev.effectcert.report.VerificationKey;
+import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,19 +62,23 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private static void printVerdict(String heading, Verdict stored, @Nullable Verdict judged) {
-        boolean isReproduced = judged != null && stored.rulesVersion() == judged.rulesVersion();
-        printLine(heading + ": the signature and the evidence are intact"
-                + (judged == null
-                        ? ". Neither the lab nor this command has judged the evidence."
-                        : isReproduced
-                                ? ", and judge to the same verdict."
-                                : ". The verdict follows rules version %s, which this harness does not reproduce."
-                                        .formatted(stored.rulesVersion())));
+        boolean hasOlderRules = stored.rulesVersion() < Verdict.RULES_VERSION;
+        String judgment;
+        if (judged != null) {
+            judgment = ", and judge to the same verdict.";
+        } else if (hasOlderRules) {
+            judgment =
+                    ". The evidence was not judged again: harness %s recorded it under rules version %s, and it lacks records that version %s needs."
+                            .formatted(stored.harnessVersion(), stored.rulesVersion(), Verdict.RULES_VERSION);
+        } else {
+            judgment = ". Neither the lab nor this command has judged the evidence.";
+        }
+        printLine(heading + ": the signature and the evidence are intact" + judgment);
         // A stored summary is not compared, so a reproduced verdict is printed in today's words.
-        printLine("Verdict:  " + describeVerdict(judged != null && isReproduced ? judged : stored));
-        if (judged != null && !isReproduced) {
-            printLine("Today:    " + describeVerdict(judged));
-            VerdictComparison.describeChanges(stored, judged).forEach(VerifyCommand::printLine);
+        printLine("Verdict:  " + describeVerdict(judged != null ? judged : stored));
+        if (hasOlderRules && stored.outcome() == Outcome.PASS && stored.certifying()) {
+            printLine("NO LONGER CERTIFYING: pass (run %s, rules version %s -> %s)"
+                    .formatted(stored.runId(), stored.rulesVersion(), Verdict.RULES_VERSION));
         }
         printLine("Build:    " + stored.buildDigest());
     }

@@ -7,7 +7,6 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.legacy.Version1Migration;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
 import java.io.IOException;
@@ -55,10 +54,12 @@ public final class Bundle implements EvidenceSource {
         BundleIndex index = BundleIndex.parseIndex(readFile(directory, BundleIndex.INDEX_FILE));
         byte[] runJson = readVerifiedFile(directory, BundleIndex.RUN_FILE, index.runDigest());
         String scheduleDigest = index.scheduleDigest();
+        RunDescription run = Json.MAPPER.readValue(runJson, RunDescription.class);
+        index.checkFormatVersion(run.harnessVersion());
         return new Bundle(
                 directory,
                 index,
-                Json.MAPPER.readValue(runJson, RunDescription.class),
+                run,
                 scheduleDigest == null ? null : readVerifiedFile(directory, BundleIndex.SCHEDULE_FILE, scheduleDigest));
     }
 
@@ -66,7 +67,7 @@ public final class Bundle implements EvidenceSource {
     public synchronized Plan getPlan() {
         if (plan == null) {
             plan = scheduleJson == null
-                    ? Version1Migration.rebuildPlan(run.seed(), run.profile(), run.manifest())
+                    ? Plan.createEmpty(run.seed(), run.profile(), run.manifest())
                     : Plan.decodeSchedule(scheduleJson, run.profile(), run.manifest());
         }
         return plan;
@@ -93,7 +94,12 @@ public final class Bundle implements EvidenceSource {
         return getFile(stream).scanRecords(filter, consumers).or(() -> findSealDefect(stream));
     }
 
-    /** Returns false for format 1, whose plan is rebuilt from the seed. */
+    /** Returns false for the evidence of an earlier release. It lacks records that today's rules need, so it must not be judged. */
+    public boolean hasCurrentFormat() {
+        return index.formatVersion() == BundleIndex.FORMAT_VERSION;
+    }
+
+    /** Returns false for format 1, whose plan is empty. */
     public boolean hasStoredSchedule() {
         return scheduleJson != null;
     }

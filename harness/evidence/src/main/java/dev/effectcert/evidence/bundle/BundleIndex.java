@@ -29,15 +29,19 @@ record BundleIndex(
         @Nullable String scheduleDigest,
         List<StreamSeal> seals,
         List<StreamSeal> exported) {
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
     static final int RECORD_VERSION = 2;
     static final String SCHEDULE_FILE = "schedule.json";
     static final String INDEX_FILE = "seals.json";
     static final String RUN_FILE = "run.json";
+    private static final int OLDEST_WRITTEN_VERSION = 3;
 
-    /** A run that spans an upgrade is exported again, and must keep the evidence digest that its verdict names. */
+    /** A run that spans an upgrade is exported by a later release than the one that recorded it. */
     static int selectFormatVersion(String harnessVersion) {
-        return harnessVersion.matches("0\\.[123]\\..*") ? 3 : FORMAT_VERSION;
+        if (harnessVersion.matches("0\\.[123]\\..*")) {
+            return OLDEST_WRITTEN_VERSION;
+        }
+        return harnessVersion.startsWith("0.4.") ? 4 : FORMAT_VERSION;
     }
 
     static String getFileName(StreamId stream) {
@@ -69,6 +73,14 @@ record BundleIndex(
 
     private static boolean isComplete(JsonNode seals) {
         return seals.valueStream().allMatch(seal -> seal.has("stream") && seal.has("chainHash"));
+    }
+
+    /** The format decides whether the evidence is judged, so it must be that of the release that recorded it. */
+    void checkFormatVersion(String harnessVersion) throws InvalidBundleException {
+        if (Math.max(formatVersion, OLDEST_WRITTEN_VERSION) != selectFormatVersion(harnessVersion)) {
+            throw new InvalidBundleException("%s was altered: harness %s did not write formatVersion %s"
+                    .formatted(INDEX_FILE, harnessVersion, formatVersion));
+        }
     }
 
     Optional<StreamSeal> findSeal(StreamId stream) {

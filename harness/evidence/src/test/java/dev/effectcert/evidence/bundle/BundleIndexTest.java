@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BundleIndexTest {
     @ParameterizedTest
-    @CsvSource({"0.3.0, 3", "0.4.0, 4", "0.30.0, 4"})
+    @CsvSource({"0.3.0, 3", "0.4.0, 4", "0.5.0, 5", "0.30.0, 5"})
     void shouldExportARunInTheFormatOfItsHarnessVersion(
             String harnessVersion, int formatVersion, @TempDir Path directory) throws IOException {
         var run = new RunDescription("run-1", harnessVersion, "sha256:0", 1, null, null, 1, 1, 1);
@@ -21,6 +21,7 @@ class BundleIndexTest {
         Bundle bundle = new BundleWriter(directory, run, "{}".getBytes(StandardCharsets.UTF_8)).writeClosed(Map.of());
 
         assertThat(bundle.findAlterations()).isEmpty();
+        assertThat(bundle.hasCurrentFormat()).isEqualTo(formatVersion == 5);
         assertThat(directory.resolve("seals.json")).content().startsWith("{\"formatVersion\":" + formatVersion + ",");
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param abortCause why the run was sealed early; it may quote an engine's log
  * @param rerunId the run that the lab queued because this one could not be judged, or not by the current rules
- * @param rulesVersion the newest rules that are known to give this outcome; null if they are older than version 4
+ * @param rulesVersion that of the verdict; null if a release before 0.4.0 finished the run
  * @param warnings what the results lack, and why the verdict may be outdated
  */
 public record Completion(
@@ -62,11 +62,7 @@ public record Completion(
     }
 
     public static Completion summarizeVerdict(
-            Verdict verdict,
-            int rulesVersion,
-            @Nullable String abortCause,
-            @Nullable String rerunId,
-            List<String> warnings) {
+            Verdict verdict, @Nullable String abortCause, @Nullable String rerunId, List<String> warnings) {
         return new Completion(
                 Instant.now(),
                 verdict.outcome(),
@@ -76,7 +72,7 @@ public record Completion(
                 abortCause,
                 rerunId,
                 warnings,
-                rulesVersion);
+                verdict.rulesVersion());
     }
 
     public Completion withWarning(String warning) {

@@ -147,11 +147,10 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
-    public void saveResults(RunResult result, Verdict currentVerdict, List<String> missingLogs)
-            throws IOException, InterruptedException {
+    public void saveResults(RunResult result, List<String> missingLogs) throws IOException, InterruptedException {
         Archive reports = new Archive(storeReports(), Files.size(scratch.resolve("reports.zip")));
         Verdict verdict = result.verdict();
-        Optional<String> upgradeWarning = OutdatedVerdicts.findWarning(verdict, currentVerdict, lab.harnessVersion());
+        Optional<String> upgradeWarning = OutdatedVerdicts.findWarning(verdict, lab.harnessVersion());
         boolean needsRerun = upgradeWarning.isPresent()
                 || OutdatedVerdicts.isAbortedByUpgrade(verdict, lab.harnessVersion())
                 || (verdict.outcome() == Outcome.RUNNER_BLOCKED
@@ -160,7 +159,6 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         String rerunId = needsRerun ? queueRerun().orElse(null) : null;
         Completion completion = Completion.summarizeVerdict(
                 verdict,
-                (upgradeWarning.isPresent() ? verdict : currentVerdict).rulesVersion(),
                 result.abortCause(),
                 rerunId,
                 Stream.concat(upgradeWarning.stream(), missingLogs.stream()).toList());

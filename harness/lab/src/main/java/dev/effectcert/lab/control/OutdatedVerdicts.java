@@ -8,29 +8,22 @@ import java.util.Optional;
 final class OutdatedVerdicts {
     private OutdatedVerdicts() {}
 
-    /** Returns why {@code published} is not what this version would issue. {@code current} is today's judgment of its evidence. */
-    static Optional<String> findWarning(Verdict published, Verdict current, String harnessVersion) {
-        if (published.outcome() != current.outcome() || published.certifying() != current.certifying()) {
-            return Optional.of(
-                    "The verdict was published under rules version %s, before the lab was upgraded. Rules version %s gives %s%s."
-                            .formatted(
-                                    published.rulesVersion(),
-                                    current.rulesVersion(),
-                                    current.outcome().getCode(),
-                                    current.certifying() ? "" : ", not certifying"));
+    /** Returns why this version might not issue {@code published}. */
+    static Optional<String> findWarning(Verdict published, String harnessVersion) {
+        if (published.rulesVersion() < Verdict.RULES_VERSION) {
+            return published.outcome() == Outcome.PASS && published.certifying()
+                    ? Optional.of(
+                            "The verdict was published under rules version %s, before the lab was upgraded, so it no longer certifies."
+                                    .formatted(published.rulesVersion()))
+                    : Optional.empty();
         }
-        // Older evidence can lack the records and experiments that a pass or a certificate requires today. It can still
-        // prove a failure.
-        boolean hasCurrentRules = published.rulesVersion() == current.rulesVersion();
+        // An earlier version's evidence can lack experiments that a pass requires today. It can still prove a failure.
         boolean mayLackEvidence = !published.harnessVersion().equals(harnessVersion)
-                && switch (published.outcome()) {
-                    case PASS -> hasCurrentRules || published.certifying();
-                    case BLOCKED -> hasCurrentRules;
-                    case FAIL, RUNNER_BLOCKED -> false;
-                };
+                && (published.outcome() == Outcome.PASS || published.outcome() == Outcome.BLOCKED);
         return mayLackEvidence
-                ? Optional.of("Harness %s recorded the evidence, and harness %s judged it after an upgrade of the lab."
-                        .formatted(published.harnessVersion(), harnessVersion))
+                ? Optional.of(
+                        "Harness %s recorded the evidence, and harness %s finished the run after an upgrade of the lab."
+                                .formatted(published.harnessVersion(), harnessVersion))
                 : Optional.empty();
     }
 

@@ -11,7 +11,6 @@ import dev.effectcert.lab.store.MissingDataException;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
-import dev.effectcert.plan.legacy.Version1Migration;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
@@ -51,7 +50,7 @@ public record RunPlans(RunStore store, ArchiveStore archives, ScratchDirectory s
         }
         Archive schedule = store.getRun(run.runId()).archives().schedule();
         if (schedule == null) {
-            return Version1Migration.rebuildPlan(run.seed(), run.profile(), run.manifest());
+            return Plan.createEmpty(run.seed(), run.profile(), run.manifest());
         }
         try {
             archives.fetchFile(schedule.digest(), getArchivePath());

@@ -163,8 +163,7 @@ public final class RunStore {
     public void recordPublication(Verdict verdict) {
         updateRun(
                 verdict.runId(),
-                run -> run.withPublication(
-                        Completion.summarizeVerdict(verdict, verdict.rulesVersion(), null, null, List.of())));
+                run -> run.withPublication(Completion.summarizeVerdict(verdict, null, null, List.of())));
     }
 
     /** Like {@link #updateRun}, but {@code change} also gets a run that does not exist, as empty. */

@@ -12,24 +12,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OutdatedVerdictsTest {
     @ParameterizedTest
     @CsvSource({
-        "old, 1, pass true, fail true, gives fail",
-        "old, 1, pass true, pass false, not certifying",
-        "old, 1, pass true, pass true, Harness old recorded",
-        "old, 2, pass true, pass true, Harness old recorded",
-        "old, 1, pass false, pass false,",
-        "new, 2, pass true, pass true,",
-        "old, 2, blocked true, blocked true, Harness old recorded",
-        "old, 2, pass false, pass false, Harness old recorded",
-        "old, 2, fail true, fail true,",
-        "new, 2, blocked true, blocked true,"
+        "old, 4, pass true, no longer certifies",
+        "old, 4, pass false,",
+        "old, 4, fail true,",
+        "old, 5, pass true, Harness old recorded",
+        "old, 5, blocked true, Harness old recorded",
+        "old, 5, pass false, Harness old recorded",
+        "old, 5, fail true,",
+        "new, 5, pass true,",
+        "new, 5, blocked true,"
     })
     void shouldWarnOnlyIfTheUpgradeMayHaveAffectedTheVerdict(
-            String harnessVersion, int rulesVersion, String published, String current, String expectedText)
-            throws IOException {
-        Optional<String> warning = OutdatedVerdicts.findWarning(
-                createVerdict(harnessVersion, rulesVersion, published),
-                createVerdict(harnessVersion, 2, current),
-                "new");
+            String harnessVersion, int rulesVersion, String published, String expectedText) throws IOException {
+        Optional<String> warning =
+                OutdatedVerdicts.findWarning(createVerdict(harnessVersion, rulesVersion, published), "new");
 
         if (expectedText == null) {
             assertThat(warning).isEmpty();

@@ -57,12 +57,16 @@ final class FaultDescriber {
             hostsByFault.put(
                     event.fault(), started.targets().stream().map(Sender::host).toList());
         }
-        Fault fault = plan.getFaults().get(event.fault());
-        List<Integer> hosts =
-                fault.role() == Fault.Role.SERVICES ? SERVICES : hostsByFault.getOrDefault(event.fault(), List.of());
-        String name = formatFault(fault);
+        // The plan of bundle format 1 is empty.
+        Fault fault = event.fault() < plan.getFaults().size() ? plan.getFaults().get(event.fault()) : null;
+        List<Integer> hosts = fault != null && fault.role() == Fault.Role.SERVICES
+                ? SERVICES
+                : hostsByFault.getOrDefault(event.fault(), List.of());
+        String name = fault == null ? "fault " + event.fault() : formatFault(fault);
         return switch (event) {
-            case FaultStarted _ -> new EventText(hosts, Kind.FAULT, formatConstant(fault.kind()), name + " started");
+            case FaultStarted _ ->
+                new EventText(
+                        hosts, Kind.FAULT, fault == null ? "fault" : formatConstant(fault.kind()), name + " started");
             case FaultLanded _ -> new EventText(hosts, Kind.DETAIL, "landed", name + " was confirmed");
             case FaultHealed _ -> new EventText(hosts, Kind.FAULT, "healed", name + " was healed");
             case FaultSkipped skipped ->

@@ -112,10 +112,6 @@ public final class StepDescriber {
                                 race.id(),
                                 formatConstant(race.order()),
                                 race.hosts().size())));
-        plan.getSchedule().pairs().listScenariosAndSpares().stream()
-                .filter(scenario -> scenario.step() == step)
-                .forEach(scenario -> parts.add("scenario %s (%s) has host %s as owner and host %s as rival"
-                        .formatted(scenario.id(), scenario.name(), scenario.owner(), scenario.rival())));
         plan.getFaults().stream()
                 .filter(fault -> fault.step() == step)
                 .forEach(fault -> parts.add(

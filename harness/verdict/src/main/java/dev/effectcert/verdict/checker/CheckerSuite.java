@@ -155,7 +155,7 @@ public final class CheckerSuite {
         checkers.put(Requirement.DELIVERY_WORKS, new DeliveryWorksChecker(history, effects, missingEffects));
         checkers.put(Requirement.RACE_PROVEN, races);
         checkers.put(Requirement.EXCLUSIVE_CLAIM, new ExclusiveClaimChecker(plan, races, raceControl));
-        checkers.put(Requirement.SINGLE_EFFECT, new SingleEffectChecker(effects, new ScenarioCounter(history, cells)));
+        checkers.put(Requirement.SINGLE_EFFECT, new SingleEffectChecker(effects));
         checkers.put(Requirement.STABLE_IDENTITY, new StableIdentityChecker(effects));
         checkers.put(Requirement.NO_LOST_EFFECT, new NoLostEffectChecker(history, missingEffects));
         checkers.put(Requirement.CRASH_RECOVERY, new RecoveryChecker(Fault.Kind.CRASH, minimumHits, faults));

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Checks {@code single-effect}. It is the only checker that reports explained repeats. */
-record SingleEffectChecker(EffectCounter effects, ScenarioCounter scenarios) implements Checker {
+record SingleEffectChecker(EffectCounter effects) implements Checker {
     @Override
     public void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {
         repeat.ifPresent(findings);
@@ -15,6 +15,5 @@ record SingleEffectChecker(EffectCounter effects, ScenarioCounter scenarios) imp
     @Override
     public void checkRun(Consumer<Finding> findings) {
         effects.requireEffects(findings);
-        scenarios.requirePairScenarios(findings);
     }
 }
