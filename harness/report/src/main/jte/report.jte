@@ -1,4 +1,5 @@
 @import dev.effectcert.evidence.event.RunEvent.ProgramStarted
+@import dev.effectcert.report.text.Declaration
 @import dev.effectcert.report.html.FindingView
 @import dev.effectcert.report.html.HtmlReport
 @import dev.effectcert.report.html.RunCharts
@@ -89,7 +90,7 @@
       <dt>Schedule</dt><dd><code>${report.verdict().scheduleDigest()}</code></dd>
       <dt>Run again</dt><dd><code>${report.commands().formatRun(report.run())}</code></dd>
       @if(report.signature() != null)
-        <dt>Judge again</dt><dd><code>${report.commands().formatVerify()}</code>, with <code>--public-key FILE</code> to check who signed</dd>
+        <dt>Judge again</dt><dd><code>${report.commands().formatVerify()}</code>, with the signer's key as <code>FILE</code>. For a run of your own, <code>--allow-unauthenticated</code> can replace that option</dd>
         <dt>Read the records</dt><dd><code>${report.commands().formatExport()}</code></dd>
         <dt>Evidence</dt><dd><code>${report.verdict().evidenceDigest()}</code></dd>
         @if(report.verdict().programs() != null)
@@ -103,6 +104,17 @@
     @if(report.signature() == null)
       <p>No certificate was issued. This result says nothing about the engine; <code>logs/</code> has the harness's logs.</p>
     @else
+      <h3>Declarations</h3>
+      <table id="declarations">
+        <tr><th>Setting</th><th>Declared</th><th>Meaning for this verdict</th></tr>
+        @for(Declaration declaration : Declaration.listDeclarations(report.run().manifest()))
+          <tr>
+            <td class="nowrap"><code>${declaration.setting()}</code></td>
+            <td class="nowrap">${declaration.value() == null ? "omitted" : declaration.value()}</td>
+            <td>${declaration.meaning()}</td>
+          </tr>
+        @endfor
+      </table>
       <h3 id="exclusions">Not covered</h3>
       <ul>
         @for(String exclusion : report.signature().exclusions())

@@ -1,5 +1,6 @@
 @import dev.effectcert.report.html.FindingView
 @import dev.effectcert.report.html.HtmlReport
+@import dev.effectcert.report.text.Declaration
 @import dev.effectcert.report.text.Formats
 @import dev.effectcert.report.text.VerdictText
 @import dev.effectcert.verdict.Coverage
@@ -60,6 +61,11 @@
   @if(verdict.outcome() == Outcome.PASS && report.run().replay() == null)
     <dl id="meaning">
       <dt>The promise</dt><dd>${VerdictText.describePromise(report.run().manifest())}</dd>
+      @for(Declaration declaration : Declaration.listDeclarations(report.run().manifest()))
+        @if(declaration.value() != null)
+          <dt>Declared</dt><dd><code>${declaration.setting()}: ${declaration.value()}</code>. ${declaration.meaning()}</dd>
+        @endif
+      @endfor
       <dt>Receiver's duty</dt><dd>${VerdictText.describeReceiverDuty(verdict.guarantee())}</dd>
       <dt>In this run</dt><dd>${VerdictText.describeRepeats(verdict.coverage())}</dd>
       @if(report.signature() != null)

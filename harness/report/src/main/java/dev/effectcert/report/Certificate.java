@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.UnsupportedVersionException;
+import dev.effectcert.report.text.Declaration;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * OpenSSL can check it.
  *
  * @param fileDigests the digest of each of {@link RunOutput#SIGNED_FILES}
- * @param run the build digest, the seed, the harness version and every setting but environment values
+ * @param declarations null before version 0.5.0
+ * @param run the build digest, the seed, the harness version and every setting but environment values and arguments
  */
 record Certificate(
         int formatVersion,
@@ -31,6 +33,7 @@ record Certificate(
         boolean certifying,
         String evidenceDigest,
         Map<String, String> fileDigests,
+        @Nullable List<Declaration> declarations,
         List<String> exclusions,
         Verdict.@Nullable DetectionPower detectionPower,
         Verdict.@Nullable LabStalls labStalls,
@@ -46,6 +49,7 @@ record Certificate(
                 verdict.certifying(),
                 verdict.evidenceDigest(),
                 fileDigests,
+                Declaration.listDeclarations(run.manifest()),
                 Exclusions.listExclusions(verdict, run),
                 verdict.detectionPower(),
                 verdict.labStalls(),
@@ -68,7 +72,7 @@ record Certificate(
         }
     }
 
-    /** Ignores {@code exclusions}, which are prose. Earlier versions redacted less. */
+    /** Ignores {@code exclusions} and the meanings of {@code declarations}, which are prose. Earlier versions redacted less. */
     boolean matchesVerdict(Verdict verdict, RunDescription expectedRun) {
         return rulesVersion == verdict.rulesVersion()
                 && outcome == verdict.outcome()
@@ -76,10 +80,19 @@ record Certificate(
                 && Objects.equals(detectionPower, verdict.detectionPower())
                 && Objects.equals(labStalls, verdict.labStalls())
                 && Objects.equals(programs, verdict.programs())
+                && (declarations == null
+                        || listValues(declarations)
+                                .equals(listValues(Declaration.listDeclarations(expectedRun.manifest()))))
                 && expectedRun.redactEnvironment().equals(run.redactEnvironment());
     }
 
     byte[] encodeJson() {
         return (Json.MAPPER.valueToTree(this).toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static List<String> listValues(List<Declaration> declarations) {
+        return declarations.stream()
+                .map(declaration -> declaration.setting() + "=" + declaration.value())
+                .toList();
     }
 }

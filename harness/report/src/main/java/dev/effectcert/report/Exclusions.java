@@ -16,6 +16,19 @@ import java.util.stream.Stream;
 
 /** States what a certificate does not cover. */
 final class Exclusions {
+    /** What the enumeration of a trace leaves out, or plans without requiring it. */
+    private static final List<String> ENUMERATION_LIMITS = List.of(
+            "Faults beyond the first 12 operations of a step that share a statement, route or command, or beyond 7 repetitions of one.",
+            "Faults at periodic or encrypted messages that did not recur: their experiments are optional.",
+            "Most sequences of two faults, which are sampled, and of three or more.");
+
+    /** The kinds of fault that no run stages. */
+    private static final List<String> UNSTAGED_FAULTS = List.of(
+            "A failover of a store, a fault of one service alone, or of the links between services: all services crash together.",
+            "Errors that a store returns, such as a deadlock or a full disk.",
+            "Loss of power: a crash keeps the writes that were not synced.",
+            "An upgrade, in which two versions of the engine meet.");
+
     private Exclusions() {}
 
     /** Lists what is particular to this run first. */
@@ -88,7 +101,12 @@ final class Exclusions {
         if (!manifest.capabilities().contains(Capability.PEER_LINKS)) {
             exclusions.add("Faults of links between hosts: the manifest does not declare any.");
         }
+        if (run.profile().findExperiments().isPresent()) {
+            exclusions.addAll(ENUMERATION_LIMITS);
+        }
+        exclusions.addAll(UNSTAGED_FAULTS);
         exclusions.addAll(List.of(
+                "Child workflows, and retries, timers, signals and schedules under load.",
                 "Effects sent anywhere but to the witness. The engine is assumed to be possibly defective, not malicious.",
                 verdict.coverage().quietWindowObserved()
                         ? "Attempts after the final quiet window."

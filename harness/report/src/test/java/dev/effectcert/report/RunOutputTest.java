@@ -171,6 +171,23 @@ class RunOutputTest {
     }
 
     @Test
+    void shouldNameEachDeclarationAndTheFaultsThatNoRunStages() throws IOException {
+        SampleRun.writeOutput(directory);
+
+        for (String name : List.of("report.html", "certificate.json")) {
+            assertThat(directory.resolve(name))
+                    .content()
+                    .contains(
+                            "ownership",
+                            "timings.stepTimeout",
+                            "timings.sessionTimeout",
+                            "timings.clockSkewTolerance",
+                            "claimsAhead")
+                    .contains("A failover", "Errors that a store returns", "Loss of power", "An upgrade");
+        }
+    }
+
+    @Test
     void shouldQuoteLogLinesWithoutSecrets() throws IOException {
         Verdict verdict = SampleRun.writeEvidence(directory, 1, 0);
         Files.writeString(

@@ -126,6 +126,16 @@ class RunVerifierTest {
     }
 
     @Test
+    void shouldRejectCertificateWithADeclarationThatTheManifestLacks() throws IOException {
+        Path file = directory.resolve("certificate.json");
+        Files.writeString(
+                file, Files.readString(file).replace("\"claimsAhead\",", "\"claimsAhead\", \"value\": \"true\","));
+        Files.write(directory.resolve("certificate.sig"), SampleRun.KEY.signMessage(Files.readAllBytes(file)));
+
+        assertThat(listProblems()).singleElement().asString().contains("settings that differ from the evidence");
+    }
+
+    @Test
     void shouldTellNewerBundleFormatFromAlteredOne() throws IOException {
         Path index = Files.writeString(directory.resolve("evidence/seals.json"), "{\"formatVersion\":99}");
         assertThat(RunVerifier.verifyDirectory(directory, null).isUnsupported()).isFalse();
