@@ -101,7 +101,8 @@ class Prober:
         """Verifies the last run of each outcome."""
         run_ids = sorted(path.name for path in self._runs_directory.iterdir())
         for run_id in {self._read_verdict(run_id)["outcome"]: run_id for run_id in run_ids}.values():
-            self._log.probe_command(ProbeTopic.VERIFICATION, ["verify", self._runs_directory / run_id], [0])
+            command: list[str | Path] = ["verify", self._runs_directory / run_id, "--allow-unauthenticated"]
+            self._log.probe_command(ProbeTopic.VERIFICATION, command, [0])
 
     def _probe_recover_command(self, options: list[str], exit_code: int) -> None:
         command: list[str | Path] = ["lab", "recover", "--lab", self._admin_file, *options]
@@ -156,7 +157,7 @@ class Prober:
             damaged_copy = shutil.copytree(self._runs_directory / run_id, Path(directory, run_id))
             stream_path = min(damaged_copy.glob("evidence/*.stream"))
             stream_path.write_bytes(stream_path.read_bytes()[:-1])
-            self._log.probe_command(ProbeTopic.VERIFICATION, ["verify", damaged_copy], [1])
+            self._log.probe_command(ProbeTopic.VERIFICATION, ["verify", damaged_copy, "--allow-unauthenticated"], [1])
             self._log.probe_command(ProbeTopic.PURGE, [*purge_command, damaged_copy], [1, 64])
         probe("DELETE", f"/runs/{run_id}/evidence?evidenceDigest={compute_digest(b'')}", [409])
         probe("GET", f"/runs/{run_id}/evidence.zip", [200])

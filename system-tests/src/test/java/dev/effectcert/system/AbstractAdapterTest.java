@@ -53,7 +53,7 @@ abstract class AbstractAdapterTest {
                     .exists();
             Verdict verdict = readVerdict(directory.resolve("out"));
             run.assertExitCode(verdict.outcome().getExitCode());
-            runCommand(directory, "verify out", 0);
+            runCommand(directory, "verify out --allow-unauthenticated", 0);
             return verdict;
         }
     }

@@ -41,7 +41,7 @@ class CellAgentFaultTest {
                     .extracting(seal -> seal.stream().agent())
                     .containsExactly(0);
         }
-        CommandProcess.runCommand(directory, "verify out", 0);
+        CommandProcess.runCommand(directory, "verify out --allow-unauthenticated", 0);
     }
 
     @Test

@@ -36,7 +36,7 @@ class CertificationTest {
         assertThat(run.outputDirectory().toFile().list())
                 .contains("verdict.json", "report.html", "junit.xml", "evidence", "logs")
                 .doesNotContain("lab");
-        runCommand(run.outputDirectory().getParent(), "verify out", 0);
+        runCommand(run.outputDirectory().getParent(), "verify out --allow-unauthenticated", 0);
 
         runCommand(directory, "run --output second " + options, 0);
         Verdict second = readVerdict(directory.resolve("second"));
@@ -57,7 +57,7 @@ class CertificationTest {
 
         assertThat(run.readStdout()).startsWith("fail: exactly-once").contains(Reason.REPEATED_EFFECT.getCode());
         GroundTruthComparison.assertMatchesGroundTruth(directory.resolve("out"));
-        runCommand(directory, "verify out", 0);
+        runCommand(directory, "verify out --allow-unauthenticated", 0);
     }
 
     private static List<Status> listStatuses(Verdict verdict) {

@@ -93,7 +93,7 @@ class CoordinatorTakeoverTest {
             assertThat(verdict.counts().effects()).isEqualTo(verdict.counts().steps());
             assertThat(verdict.coverage().scenarios()).isNotEmpty();
         }
-        CommandProcess.runCommand(directory, "verify out", 0);
+        CommandProcess.runCommand(directory, "verify out --allow-unauthenticated", 0);
     }
 
     @Test
@@ -131,7 +131,7 @@ class CoordinatorTakeoverTest {
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
             assertThat(output.resolve("report.html")).content().doesNotContain("class=\"chart\"");
         }
-        CommandProcess.runCommand(directory, "verify out", 0);
+        CommandProcess.runCommand(directory, "verify out --allow-unauthenticated", 0);
     }
 
     @Test
@@ -212,7 +212,7 @@ class CoordinatorTakeoverTest {
             assertThat(result.isPublished()).isTrue();
             assertThat(result.verdict().requirements()).isNotEmpty().allMatch(row -> row.reason() == Reason.NOT_JUDGED);
         }
-        CommandProcess.runCommand(directory, "verify out", 0);
+        CommandProcess.runCommand(directory, "verify out --allow-unauthenticated", 0);
     }
 
     /** A successor reports its progress before the export, and again when its judge starts. */

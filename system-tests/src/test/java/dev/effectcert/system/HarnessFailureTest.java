@@ -36,7 +36,7 @@ class HarnessFailureTest {
 
         assertThat(readVerdict(directory.resolve("out")).counts().effects())
                 .isEqualTo(Profiles.load(Profiles.QUICK).steps());
-        runCommand(directory, "verify out", 0);
+        runCommand(directory, "verify out --allow-unauthenticated", 0);
     }
 
     @Test
@@ -49,7 +49,7 @@ class HarnessFailureTest {
         assertThat(verdict.get("outcome").asText()).isEqualTo("runner_blocked");
         assertThat(verdict.get("published").asText()).isEqualTo("false");
         assertThat(directory.resolve("out/lab/witness-1")).isNotEmptyDirectory();
-        runCommand(directory, "verify out", 1);
+        runCommand(directory, "verify out --allow-unauthenticated", 1);
     }
 
     @Test

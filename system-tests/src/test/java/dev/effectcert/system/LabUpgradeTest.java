@@ -160,7 +160,7 @@ class LabUpgradeTest {
     private Path fetchRun(LabClient client, RunStatus run) throws Exception {
         Path output = Files.createDirectory(directory.resolve(run.runId()));
         client.fetchResults(run, output);
-        runCommand(directory, "verify " + output, 0);
+        runCommand(directory, "verify " + output + " --allow-unauthenticated", 0);
         return output;
     }
 }

@@ -51,7 +51,7 @@ class LateAttemptTest {
         }
 
         // The second execution exported its evidence from the witness after the attempt.
-        CommandProcess.runCommand(directory, "verify second", 0);
+        CommandProcess.runCommand(directory, "verify second --allow-unauthenticated", 0);
     }
 
     private static Map<String, String> readHostEnvironment(DaemonLab lab) throws IOException {

@@ -15,7 +15,11 @@ class OfflineLauncherTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"explain out 24, a REPEAT", "verify out, evidence are intact", "export out, ClaimEntered"})
+    @CsvSource({
+        "explain out 24, a REPEAT",
+        "verify out --allow-unauthenticated, evidence are intact",
+        "export out, ClaimEntered"
+    })
     void shouldPrintResultAndNoJvmOutput(String arguments, String expectedText) throws Exception {
         ArchiveExtractor.extractArchive(
                 Path.of("../harness/cli/src/test/fixtures/0.1.0-fail.tar.gz"),

@@ -40,7 +40,7 @@ class ReplayTest {
                                 ? "replay before F1"
                                 : "explain before " + raceFindings.getFirst().step());
 
-        assertThat(readOutput("verify before", 0)).contains("judge to the same verdict");
+        assertThat(readOutput("verify before --allow-unauthenticated", 0)).contains("judge to the same verdict");
         assertThat(readOutput("explain before " + findingId, 0))
                 .contains(finding.experiment(), "a REPEAT", "reached point 1");
         assertThat(readOutput("export before", 0)).contains("\"cell\":" + finding.cell() + ",\"type\":\"Attempt\"");

@@ -12,7 +12,7 @@ public final class OfflineAotTraining {
 
     /** The only argument is the directory of the extracted compatibility fixture. */
     public static void main(String[] arguments) {
-        Main.executeCommand(Main.createCommandLine("verify"), "verify", arguments[0]);
+        Main.executeCommand(Main.createCommandLine("verify"), "verify", arguments[0], "--allow-unauthenticated");
         Main.main(new String[] {"explain", arguments[0], EXPLAINED_STEP});
     }
 }

@@ -1,7 +1,6 @@
 package dev.effectcert.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.EvidenceRecord;
@@ -45,6 +44,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OfflineCommandsTest {
+    private static final String UNAUTHENTICATED = "--allow-unauthenticated";
+
     private final PrintStream originalStdout = System.out;
     private final ByteArrayOutputStream stdout = new ByteArrayOutputStream();
 
@@ -84,7 +85,7 @@ class OfflineCommandsTest {
         Path keyFile = directory.resolve("public-key.pem");
         String fingerprint = VerificationKey.load(keyFile).getFingerprint();
 
-        assertThat(runCommand(0, "verify"))
+        assertThat(runCommand(0, "verify", UNAUTHENTICATED))
                 .startsWith("Signer not authenticated")
                 .contains("runner_blocked", fingerprint, "does not show who signed")
                 .doesNotContain("Verified");
@@ -96,10 +97,10 @@ class OfflineCommandsTest {
 
     /** A key that no lab owns has signed the directory. */
     @Test
-    void knownIssueUnauthenticatedSignerExitsWith0() {
-        assertThatThrownBy(() -> runCommand(1, "verify"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("but was: 0");
+    void shouldExit1UnlessAKeyIsGivenOrAnySignerIsAccepted() {
+        assertThat(runCommand(1, "verify"))
+                .startsWith("NOT VERIFIED")
+                .contains("--public-key", "--allow-unauthenticated");
     }
 
     @Test
@@ -108,7 +109,8 @@ class OfflineCommandsTest {
                 .withTotalMs(5)
                 .encodeJson());
 
-        assertThat(runCommand(0, "verify")).contains("Neither the lab nor this command has judged", "runner_blocked");
+        assertThat(runCommand(0, "verify", UNAUTHENTICATED))
+                .contains("Neither the lab nor this command has judged", "runner_blocked");
     }
 
     @Test
@@ -116,7 +118,8 @@ class OfflineCommandsTest {
         Path keyFile = directory.resolve("other.pem");
         SigningKey.loadOrCreate(keyFile);
 
-        assertThat(runCommand(1, "verify", "--public-key=" + keyFile)).contains("NOT VERIFIED", "signature is invalid");
+        assertThat(runCommand(1, "verify", UNAUTHENTICATED, "--public-key=" + keyFile))
+                .contains("NOT VERIFIED", "signature is invalid");
     }
 
     @Test
@@ -137,7 +140,7 @@ class OfflineCommandsTest {
     void shouldNotSucceedWithMissingStream() throws IOException {
         Files.delete(directory.resolve("evidence/agent0-lane0-shard0.stream"));
 
-        assertThat(runCommand(1, "verify")).contains("agent0-lane0-shard0.stream is missing");
+        assertThat(runCommand(1, "verify", UNAUTHENTICATED)).contains("agent0-lane0-shard0.stream is missing");
         assertThat(runCommand(3, "explain", "5")).doesNotContain("delivered");
         assertThat(runCommand(3, "export")).isEmpty();
     }
@@ -164,7 +167,7 @@ class OfflineCommandsTest {
                 .replaceAll("(\"(summary|message)\" : \")", "$1Older wording: ")
                 .getBytes(StandardCharsets.UTF_8));
 
-        assertThat(runCommand(0, "verify"))
+        assertThat(runCommand(0, "verify", UNAUTHENTICATED))
                 .contains("judge to the same verdict")
                 .doesNotContain("Older wording");
     }
@@ -178,7 +181,8 @@ class OfflineCommandsTest {
                 .forEach(row -> ((ObjectNode) row).put("status", "met").put("reason", "satisfied"));
         signVerdict(Json.encode(verdict));
 
-        assertThat(runCommand(1, "verify")).contains("NOT VERIFIED", "differing fields: [rulesVersion, outcome");
+        assertThat(runCommand(1, "verify", UNAUTHENTICATED))
+                .contains("NOT VERIFIED", "differing fields: [rulesVersion, outcome");
     }
 
     @Test
@@ -192,7 +196,7 @@ class OfflineCommandsTest {
         byte[] certificate = "{\"formatVersion\": 1, \"rulesVersion\": 99, \"fileDigests\": {}, \"newField\": 1}"
                 .getBytes(StandardCharsets.UTF_8);
         Files.write(directory.resolve("certificate.json"), certificate);
-        assertThat(runCommand(1, "verify")).contains("signature is invalid");
+        assertThat(runCommand(1, "verify", UNAUTHENTICATED)).contains("signature is invalid");
 
         Signature signature = Signature.getInstance("Ed25519");
         signature.initSign(keys.getPrivate());

@@ -83,7 +83,8 @@ class StoredScheduleTest {
         assertThat(verdict.scheduleDigest())
                 .isEqualTo(Sha256.digestBytes(SCHEDULE))
                 .isEqualTo(UnjudgedVerdict.createAbandoned(evidence).scheduleDigest());
-        assertThat(Main.executeCommand(Main.createCommandLine(), "verify", directory.toString()))
+        assertThat(Main.executeCommand(
+                        Main.createCommandLine(), "verify", directory.toString(), "--allow-unauthenticated"))
                 .isZero();
         assertThat(Main.executeCommand(Main.createCommandLine(), "explain", directory.toString(), "1"))
                 .isZero();

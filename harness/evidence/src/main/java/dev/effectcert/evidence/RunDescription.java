@@ -97,7 +97,7 @@ public record RunDescription(
                 : Plan.createForReplay(seed, profile, manifest, replay);
     }
 
-    /** Returns a copy for publication, without the manifest's environment values and the credentials in its commands. */
+    /** Returns a copy for publication, without the manifest's environment values and the arguments of its commands. */
     public RunDescription redactEnvironment() {
         JsonNode tree = Json.MAPPER.valueToTree(this);
         for (JsonNode environment : tree.path("manifest").findValues("environment")) {
@@ -106,8 +106,11 @@ public record RunDescription(
         for (String key : List.of("command", "readinessCommand", "arguments")) {
             for (JsonNode value : tree.path("manifest").findValues(key)) {
                 if (value instanceof ArrayNode command) {
-                    List<String> arguments = SecretPatterns.redactCommand(
-                            command.valueStream().map(JsonNode::asText).toList());
+                    List<String> words =
+                            command.valueStream().map(JsonNode::asText).toList();
+                    List<String> arguments = key.equals("arguments")
+                            ? SecretPatterns.redactArguments(words)
+                            : SecretPatterns.redactCommand(words);
                     command.removeAll();
                     arguments.forEach(command::add);
                 }

@@ -76,7 +76,7 @@ final class SampleRun {
                         "db",
                         List.of("db", "--password", SECRET),
                         Map.of("PASSWORD", SECRET),
-                        List.of(),
+                        List.of("db-ping", SECRET),
                         false,
                         second)));
     }

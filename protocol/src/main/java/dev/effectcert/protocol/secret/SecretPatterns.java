@@ -59,8 +59,18 @@ public final class SecretPatterns {
 
     private SecretPatterns() {}
 
+    /** Keeps only the program, because no pattern recognizes a password that is an argument of its own. Idempotent. */
     public static List<String> redactCommand(List<String> command) {
-        return replaceInCommand(command, _ -> REDACTED);
+        return command.isEmpty()
+                ? command
+                : Stream.concat(
+                                Stream.of(replaceInText(command.getFirst(), _ -> REDACTED)),
+                                redactArguments(command.subList(1, command.size())).stream())
+                        .toList();
+    }
+
+    public static List<String> redactArguments(List<String> arguments) {
+        return arguments.isEmpty() ? arguments : List.of(REDACTED);
     }
 
     static int findMatchedGroup(MatchResult match) {

@@ -1,11 +1,11 @@
 package dev.effectcert.protocol.secret;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ManifestSecretsTest {
@@ -30,23 +30,27 @@ class ManifestSecretsTest {
                 "sh|-c|PGPASSWORD='%s' exec host --license-key %s --port 1",
                 "curl|-H|Authorization: Bearer %s"
             })
-    void shouldRedactCredentialsInACommandAndInOutput(String template) {
+    void shouldRedactTheCredentialsOfACommandInOutput(String template) {
         List<String> command = List.of(template.replace("%s", "hunter2").split("\\|"));
-        List<String> expected = List.of(template.replace("%s", "(redacted)").split("\\|"));
+
         secrets.addCommand(command);
 
-        assertThat(SecretPatterns.redactCommand(command)).isEqualTo(expected);
-        assertThat(SecretPatterns.redactCommand(expected)).isEqualTo(expected);
+        assertThat(secrets.listCredentials()).containsExactly("hunter2");
         assertThat(secrets.createRedactor().apply("sent hunter2")).isEqualTo("sent (redacted)");
     }
 
-    @Test
-    void knownIssuePasswordWithoutAnOptionNameIsPublished() {
-        assertThatThrownBy(() -> assertThat(SecretPatterns.redactCommand(List.of("host", "hunter2")))
-                        .as("the command")
-                        .doesNotContain("hunter2"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("the command");
+    @ParameterizedTest
+    @CsvSource({
+        "host|hunter2, host|(redacted)",
+        "sh|-c|host hunter2, sh|(redacted)",
+        "host, host",
+        "PGPASSWORD=hunter2 host, PGPASSWORD=(redacted) host"
+    })
+    void shouldPublishOnlyTheProgramOfACommand(String command, String published) {
+        List<String> expected = List.of(published.split("\\|"));
+
+        assertThat(SecretPatterns.redactCommand(List.of(command.split("\\|")))).isEqualTo(expected);
+        assertThat(SecretPatterns.redactCommand(expected)).isEqualTo(expected);
     }
 
     @Test
@@ -77,7 +81,9 @@ class ManifestSecretsTest {
                 "postgres://engine@127.0.0.1:5432/engine");
         String line = "stepToken=664df137 fencing token: 17";
 
-        assertThat(SecretPatterns.redactCommand(command)).isEqualTo(command);
+        secrets.addCommand(command);
+
+        assertThat(secrets.listCredentials()).isEmpty();
         assertThat(secrets.createRedactor().apply(line)).isEqualTo(line);
     }
 

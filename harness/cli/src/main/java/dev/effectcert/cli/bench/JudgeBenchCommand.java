@@ -103,7 +103,8 @@ final class JudgeBenchCommand implements Callable<Integer> {
                 effectCount * 1000 / judged.durations().coldJudgeMs(),
                 judged.durations(),
                 explained.durationMs(),
-                runCommand("verify", directory.toString()).durationMs(),
+                runCommand("verify", directory.toString(), "--allow-unauthenticated")
+                        .durationMs(),
                 effectCount,
                 duplicateCount,
                 retryCount,

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "verify",
         description =
-                "Checks a run's signature and evidence offline, and judges it again. Exits 0 if all is intact, whatever the outcome; 1 if not; 2 if it needs a newer harness version.")
+                "Checks a run's signature and evidence offline, and judges it again. Exits 0 if all is intact and the given key signed it, whatever the outcome; 1 if not; 2 if it needs a newer harness version.")
 public final class VerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "The output directory of a run.")
     Path outputDirectory = Path.of("");
@@ -26,13 +26,19 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--public-key",
             paramLabel = "FILE",
-            description =
-                    "The lab's Ed25519 public key as PEM. Default: the key in DIR, which does not show who signed.")
+            description = "The signer's Ed25519 public key as PEM, from a source other than DIR.")
     @Nullable
     Path publicKeyFile;
 
+    @Option(
+            names = "--allow-unauthenticated",
+            description =
+                    "Without --public-key, accepts the key in DIR. That detects damage, but does not show who signed.")
+    boolean allowsUnauthenticated;
+
     @Override
     public Integer call() throws IOException {
+        boolean isSignerAccepted = publicKeyFile != null || allowsUnauthenticated;
         RunVerifier.Result result = RunVerifier.verifyDirectory(
                 outputDirectory, publicKeyFile == null ? null : VerificationKey.load(publicKeyFile));
         Verdict verdict = result.verdict();
@@ -44,6 +50,10 @@ public final class VerifyCommand implements Callable<Integer> {
                             : "NOT VERIFIED");
             result.problems().forEach(problem -> printLine("  " + problem));
         } else {
+            if (!isSignerAccepted) {
+                printLine(
+                        "NOT VERIFIED: pass --public-key FILE with the signer's key, or --allow-unauthenticated to accept any signer.");
+            }
             printVerdict(
                     publicKeyFile == null ? "Signer not authenticated" : "Verified", verdict, result.judgedVerdict());
         }
@@ -52,13 +62,12 @@ public final class VerifyCommand implements Callable<Integer> {
             System.out.println("Key:      " + key.getFingerprint());
             if (publicKeyFile == null) {
                 System.out.println("This key came from the directory itself, so it does not show who signed.");
-                System.out.println("Compare the fingerprint with the lab's, or pass --public-key.");
             }
         }
         if (result.isUnsupported()) {
             return ExitCodes.BLOCKED;
         }
-        return verdict == null ? ExitCodes.FAIL : ExitCodes.PASS;
+        return verdict == null || !isSignerAccepted ? ExitCodes.FAIL : ExitCodes.PASS;
     }
 
     private static void printVerdict(String heading, Verdict stored, @Nullable Verdict judged) {

@@ -86,8 +86,8 @@ async function loadFileSection({ runId, evidencePurged }) {
       : createButton("Download evidence.zip", () => downloadFile(runId, "evidence.zip")),
     createElement("p", [
       "To check the verdict, extract both archives into one directory and run ",
-      createElement("code", "effectcert verify DIR"),
-      ".",
+      createElement("code", "effectcert verify DIR --public-key FILE"),
+      ", with the public key that the lab's operator gave you.",
     ]),
     createElement("details", [
       createElement("summary", `${files.length} files and logs`),

@@ -40,7 +40,7 @@ public record RunCommands(String engine, Path outputDirectory) {
     }
 
     public String formatVerify() {
-        return formatCommand("verify", outputDirectory);
+        return formatCommand("verify", outputDirectory, "--public-key", "FILE");
     }
 
     public String formatExport() {

@@ -99,7 +99,7 @@ public final class EngineLauncher implements AutoCloseable {
                         incarnation.getCommand(), () -> listEngineProcesses(incarnation.getProcess()), buildDirectory);
     }
 
-    /** The message quotes the command before expansion, because an expanded one can hold the gateway token. */
+    /** The message becomes evidence, so it quotes only the program of the command. */
     EngineStartException createStartException(EngineCommand command, String problem) {
         String output = OutputExcerpt.selectLines(collectSecrets(command)
                         .createRedactor()

@@ -60,7 +60,7 @@ class SupervisorTest {
         assertThatThrownBy(service::ensureRunning)
                 .isInstanceOf(EngineStartException.class)
                 .hasMessageContainingAll(
-                        "service-store exited with code 7", "command: sh -c echo", "no license for 8 hosts");
+                        "service-store exited with code 7", "command: sh (redacted)\n", "no license for 8 hosts");
         assertThat(recorder.events)
                 .hasSize(2 * Supervisor.MAX_START_ATTEMPTS)
                 .containsOnly(STARTING, new ServiceExited("store", 7));
