@@ -179,6 +179,10 @@ public enum Reason {
             UNOBSERVABLE,
             "The engine was not quiet, with all hosts ready, by the drain deadline.",
             "Bound the engine's retries, and keep its hosts running and healthy."),
+    UNDECLARED_SETTING(
+            UNOBSERVABLE,
+            "A step ran again, and a setting that the manifest omits would explain it.",
+            "Declare the setting that the finding names, if the engine works that way. The run then tests the declaration."),
     UNDETERMINED_REPEAT(
             UNOBSERVABLE,
             "A step ran again, and the evidence shows neither a lost execution nor that there was none.",

@@ -10,7 +10,6 @@ import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
@@ -21,7 +20,6 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,9 +137,8 @@ class ClaimBoundTest {
     }
 
     /** The step is claimable at time 0. Host A begins it 4 s later, just before host B does. */
-    private static StepScript scriptQueuedStep(long... namingTimesMs) {
-        Manifest manifest = Runs.createManifestWithStepTimeout(
-                Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, Duration.ofSeconds(3));
+    private static StepScript scriptQueuedStep(Boolean claimsAhead, long... namingTimesMs) {
+        Manifest manifest = createStepTimeoutManifest(claimsAhead);
         StepScript script = History.create(manifest)
                 .scriptLoadStep()
                 .sendEffect(A, "first", 4000)
@@ -155,23 +152,40 @@ class ClaimBoundTest {
         return script;
     }
 
+    private static Manifest createStepTimeoutManifest(Boolean claimsAhead) {
+        return RepeatScripts.changeManifest(fields ->
+                fields.put("claimsAhead", claimsAhead).withObject("timings").put("stepTimeout", "PT3S"));
+    }
+
+    /** The first message can be a status request and the second the claim, which a prefetcher sends in the other order. */
     @Test
     void shouldNotCountTimeInTheStoresQueueTowardTheStepTimeout() {
-        scriptQueuedStep(-3000, 3990).assertRepeat(Reason.UNDETERMINED_REPEAT);
-        scriptQueuedStep().assertRepeat(Reason.UNDETERMINED_REPEAT);
+        scriptQueuedStep(null, -3000, 3990).assertRepeat(Reason.UNDECLARED_SETTING);
+        scriptQueuedStep(null, 100, 3990).assertRepeat(Reason.UNDECLARED_SETTING);
+        scriptQueuedStep(false, 100, 3990).assertRepeat(Reason.UNDETERMINED_REPEAT);
+        scriptQueuedStep(null).assertRepeat(Reason.UNDETERMINED_REPEAT);
+        scriptQueuedStep(true).assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, EXPLAINED_REPEAT", ", UNDECLARED_SETTING", "false, UNJUSTIFIED_REPEAT"})
+    void shouldJudgeAStepThatEnteredItsGateLongAfterItWasNamedByClaimsAhead(Boolean claimsAhead, Reason expected) {
+        scriptQueuedStep(claimsAhead, 100)
+                .holdAtGate(A, "first", 3998, 3999)
+                .holdAtGate(B, "second", 4001, 4002)
+                .assertRepeat(expected);
     }
 
     @Test
     void shouldExplainATimeoutInAPrefetchBuffer() {
-        scriptQueuedStep(5).assertRepeat(Reason.EXPLAINED_REPEAT);
-        scriptQueuedStep(5, 3990).assertRepeat(Reason.EXPLAINED_REPEAT);
+        scriptQueuedStep(true, 5).assertRepeat(Reason.EXPLAINED_REPEAT);
+        scriptQueuedStep(true, 5, 3990).assertRepeat(Reason.EXPLAINED_REPEAT);
     }
 
     /** Host B's messages begin with status requests at 1 s, and do not pause before its claim at 3 s. */
     @Test
     void shouldExplainASuccessorsTimeoutInAPrefetchBuffer() {
-        Manifest manifest = Runs.createManifestWithStepTimeout(
-                Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, Duration.ofSeconds(3));
+        Manifest manifest = createStepTimeoutManifest(true);
         StepScript script = showIdsInControls(History.create(manifest).scriptLoadStep())
                 .sendEffect(A, "first", 7000)
                 .sendEffect(B, "second", 7100)
@@ -181,14 +195,18 @@ class ClaimBoundTest {
                 .assertRepeat(Reason.EXPLAINED_REPEAT);
     }
 
-    /** The first message is a status request and the second the claim, which a prefetcher sends in the other order. */
-    @Test
-    void knownIssueAnEarlyMessageIsTakenForTheClaimOfAQueuedStep() {
-        Finding finding = scriptQueuedStep(100, 3990).getRepeat();
-
-        assertThatThrownBy(() -> assertThat(finding.reason()).as("queued step").isNotEqualTo(Reason.EXPLAINED_REPEAT))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("queued step");
+    /** Host A's message is held from 4 ms to 2.9 s. Host B completes the workflow meanwhile, and host A enters its gate 5 s later. */
+    @ParameterizedTest
+    @CsvSource({", UNDETERMINED_REPEAT", "true, UNDETERMINED_REPEAT", "false, UNJUSTIFIED_REPEAT"})
+    void shouldFailALateStartOfAnEngineThatNeverClaimsAhead(Boolean claimsAhead, Reason expected) {
+        History.create(RepeatScripts.changeManifest(fields -> fields.put("claimsAhead", claimsAhead)))
+                .scriptLoadStep()
+                .holdRequest(A, 0, false, 4, 2900)
+                .sendEffect(B, "second", 2500)
+                .completeWorkflow(2600)
+                .holdAtGate(A, "first", 7900, 7901)
+                .sendEffect(A, "first", 7902)
+                .assertRepeat(expected);
     }
 
     /** Host A loses the step in a pause, and runs it again when that ends, just before host B does. */

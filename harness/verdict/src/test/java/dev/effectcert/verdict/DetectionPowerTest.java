@@ -5,7 +5,7 @@ import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
@@ -48,7 +48,7 @@ class DetectionPowerTest {
 
     @Test
     void shouldFailEveryDuplicateUnderAStrictGuaranteeWhateverTheLosses() {
-        assertThat(addToAllHosts(History.create(), sender -> new ConnectionClosed(sender, true, false))
+        assertThat(addToAllHosts(History.create(), sender -> new ConnectionsReset(sender, 1, 0))
                         .judgeRun()
                         .detectionPower())
                 .isEqualTo(new Verdict.DetectionPower(ALL_FAIL, ALL_FAIL, ALL_FAIL));
@@ -58,7 +58,7 @@ class DetectionPowerTest {
     void shouldNotCertifyARunWhoseLossesWouldExcuseItsDuplicates() {
         assertThat(judgeAsCertifying().outcome()).isEqualTo(Outcome.PASS);
 
-        addToAllHosts(history, sender -> new ConnectionClosed(sender, true, false));
+        addToAllHosts(history, sender -> new ConnectionsReset(sender, 1, 0));
         Verdict verdict = judgeAsCertifying();
 
         assertThat(verdict.detectionPower().afterCompletion().pass()).isGreaterThan(0.05);

@@ -17,7 +17,6 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
-import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -120,14 +119,6 @@ class LeaseExpiryRuleTest {
         script.profileRequests(List.of(), List.of("watch")).assertRepeat(UNDETERMINED_REPEAT);
         script.profileRequests(List.of(), List.of("watch")).assertRepeat(UNJUSTIFIED_REPEAT);
         script.profileRequests(List.of("watch"), List.of()).assertRepeat(UNDETERMINED_REPEAT);
-    }
-
-    @Test
-    void shouldNotRuleOutAnExpiryIfServiceLatencyWasNotMeasured() {
-        var script = scriptRepeat(1960);
-        script.history.removeEvents(ServiceLatencyMonitored.class, _ -> true);
-        script.assertRepeat(UNDETERMINED_REPEAT);
-        script.completeWorkflow(100).assertRepeat(UNJUSTIFIED_REPEAT);
     }
 
     @Test

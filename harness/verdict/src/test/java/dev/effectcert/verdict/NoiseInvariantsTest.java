@@ -11,10 +11,10 @@ import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -91,7 +91,7 @@ class NoiseInvariantsTest {
                 script.partitionHost(drawSender(random), random.nextBoolean() ? SERVICES : WITNESS, startMs, endMs);
             case 3 -> script.crashServices(startMs, endMs);
             case 4 -> script.holdRequest(A, random.nextInt(2), false, startMs, endMs);
-            case 5 -> script.addEvent(startMs, new ConnectionClosed(A, true, false));
+            case 5 -> script.resetConnection(A, RequestState.PENDING, startMs);
             case 6 ->
                 script.profileRequests(List.of("prompt"), List.of())
                         .delayService(A, "prompt", startMs, startMs + 2500, 2500);

@@ -16,9 +16,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +60,7 @@ class NoiseTest {
         assertThat(script.history.judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
         assertThat(script.getRepeat().message())
                 .endsWith(
-                        "host 0 (incarnation 1) may have lost its lease through a stall of the lab's agent of 700 ms.");
+                        "host 0 (incarnation 1) may have lost its lease through a stall of the lab's agent of 700 ms (rule late-renewal).");
         assertThat(script.history.listCitedEvents(script.getRepeat()))
                 .hasExactlyElementsOfTypes(Attempt.class, Attempt.class, AgentStalled.class);
     }
@@ -100,7 +101,7 @@ class NoiseTest {
     void shouldFailASuccessorThatSentWhileNoClaimWasPossible(long repeatMs, Reason expected) {
         var script = scriptRepeat(repeatMs).crashServices(20, 500);
         script.assertRepeat(expected);
-        script.addEvent(21, new ConnectionClosed(A, true, false))
+        script.endConnection(A, Initiator.TARGET, RequestState.PENDING, 21)
                 .addEvent(400, new ServiceStarting("store"))
                 .assertRepeat(expected);
     }

@@ -7,7 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -35,12 +36,12 @@ class OwnershipKindTest {
         MistakeScripts.runBody(pause, History.B, "second", 2100);
         assertThat(history.judgeReasons()).containsEntry(PAUSE_RECOVERY, Reason.OWNERSHIP_IS_LEASE);
 
-        pause.addEvent(2000, new ConnectionClosed(History.A, false, false));
+        pause.endConnection(History.A, Initiator.TARGET, RequestState.IDLE, 2000);
         assertThat(history.judgeReasons()).doesNotContainKey(PAUSE_RECOVERY);
     }
 
     @Test
-    void shouldNameALeaseBesideARoutineCloseAndACloseAfterTheTakeover() {
+    void shouldNameALeaseBesideClosesBeforeTheStepAndAfterTheTakeover() {
         History history = createConnectionHistory();
         StepScript pause = history.scriptScenario(StagedWorkflows.Role.PAUSE);
         pause.holdAtGate(History.A, "first", 10, 30)
@@ -49,9 +50,8 @@ class OwnershipKindTest {
                         List.of(History.A),
                         20,
                         6000)
-                .closeSession(History.A, "watch", -1500, -500, false)
-                .closeSession(History.A, "watch", -490, 500, false)
-                .closeSession(History.A, "read", 0, 5000, false);
+                .endConnection(History.A, Initiator.TARGET, RequestState.IDLE, -500)
+                .endConnection(History.A, Initiator.TARGET, RequestState.IDLE, 5000);
         MistakeScripts.runBody(pause, History.B, "second", 2100);
 
         assertThat(history.judgeReasons()).containsEntry(PAUSE_RECOVERY, Reason.OWNERSHIP_IS_LEASE);
@@ -73,7 +73,7 @@ class OwnershipKindTest {
         assertThat(history.judgeReasons()).doesNotContainKey(PAUSE_RECOVERY);
         pause.abandonStep(2100);
         assertThat(history.judgeReasons()).containsEntry(PAUSE_RECOVERY, Reason.OWNERSHIP_IS_LEASE);
-        pause.addEvent(2000, new ConnectionClosed(History.A, false, false));
+        pause.endConnection(History.A, Initiator.TARGET, RequestState.IDLE, 2000);
         assertThat(history.judgeReasons()).doesNotContainKey(PAUSE_RECOVERY);
     }
 

@@ -79,6 +79,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
@@ -86,7 +87,6 @@ import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
-import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -175,7 +175,8 @@ class ReasonTest {
             case REPEATED_EFFECT ->
                 History.create().scriptLoadStep().sendEffect(A, "first", 10).sendEffect(B, "second", 20).history;
             case UNJUSTIFIED_REPEAT -> repeatLoadStep(20);
-            case UNDETERMINED_REPEAT -> repeatLoadStep(3000).removeEvents(ServiceLatencyMonitored.class, _ -> true);
+            case UNDETERMINED_REPEAT -> repeatLoadStep(3000).addEvents(2500, 0, new HostStalled(A, 2_000_000_000L));
+            case UNDECLARED_SETTING -> RepeatScripts.skewClock(RepeatScripts.scriptRepeat(50), 20).history;
             case REPEAT_DURING_LAB_NOISE -> repeatLoadStep(3000).addEvents(2500, 0, new AgentStalled(2_000_000_000L));
             case UNSTABLE_LOGICAL_ID -> history.addEvents(0, 0, new ClaimEntered(stepCount - 1, 0, A, "other"));
             case SHARED_LOGICAL_ID -> replaceLastIds("step" + (stepCount - 2), "unique");
@@ -255,7 +256,7 @@ class ReasonTest {
                         .scriptLoadStep()
                         .abandonStep(3000)
                         .history
-                        .removeEvents(ServiceLatencyMonitored.class, _ -> true);
+                        .addEvents(2500, 0, new HostStalled(A, 2_000_000_000L));
             case TOO_FEW_FAULT_HITS ->
                 history.replaceEvents(FaultLanded.class, landed -> new FaultLanded(landed.fault(), false));
             case RECOVERY_NOT_OBSERVED -> deliverFromCrashedOwner();

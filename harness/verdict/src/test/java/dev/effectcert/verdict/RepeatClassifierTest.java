@@ -153,7 +153,7 @@ class RepeatClassifierTest {
                 .contains(
                         "effect 1 from host 0 (incarnation 1), effect 2 from host 1 (incarnation 1) and effect 3 from host 2")
                 .endsWith(
-                        "because host 0 (incarnation 1) lost its lease through a pause of 8980 ms, and host 1 (incarnation 1) lost the step through its exit.");
+                        "because host 0 (incarnation 1) lost its lease through a pause of 8980 ms (rule lease-expiry), and host 1 (incarnation 1) lost the step through its exit (rule host-exit).");
     }
 
     @Test

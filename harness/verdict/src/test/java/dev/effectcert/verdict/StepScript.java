@@ -18,16 +18,20 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.PlannedWorkflow;
 import java.util.ArrayList;
@@ -39,6 +43,8 @@ import java.util.function.Predicate;
 
 /** Rewrites one step of a passing history. The step becomes claimable at time 0, and its workflow completes at 60 s. */
 final class StepScript {
+    static final NodeId STORE = NodeId.ofMember("store", 0);
+
     final History history;
     final int step;
     private final PlannedWorkflow workflow;
@@ -108,15 +114,19 @@ final class StepScript {
                 .addEvent(endMs, new ClaimReported(step, dispatch, sender, won, false));
     }
 
-    /** The service ends an idle connection. With {@code isSoleOwner}, no other one can have owned the workflow. */
-    StepScript closeSession(Sender sender, String request, long openedMs, long closedMs, boolean isSoleOwner) {
-        var traffic = new ConnectionClosed.Traffic(
-                request,
-                0,
-                TimeUnit.MILLISECONDS.toNanos(closedMs - openedMs),
-                false,
-                isSoleOwner ? List.of(workflow.index()) : List.of());
-        return addEvent(closedMs, new ConnectionClosed(sender, false, false, isSoleOwner, traffic));
+    /** Ends a connection of {@code sender} to the store that had been open since long before the step. */
+    StepScript endConnection(Sender sender, Initiator initiator, RequestState state, long timeMs) {
+        return addEvent(timeMs, createConnectionEnd(sender, initiator, state));
+    }
+
+    static ConnectionEnded createConnectionEnd(Sender sender, Initiator initiator, RequestState state) {
+        return new ConnectionEnded(sender, STORE, false, initiator, state, "request", TimeUnit.MINUTES.toNanos(1));
+    }
+
+    /** The harness resets one connection of {@code sender}, and drops its request if that is {@code PENDING}. */
+    StepScript resetConnection(Sender sender, RequestState state, long timeMs) {
+        return addEvent(timeMs, new ConnectionsReset(sender, 1, 0))
+                .endConnection(sender, Initiator.HARNESS, state, timeMs);
     }
 
     StepScript stallHost(Sender sender, long startMs, long endMs) {
@@ -139,16 +149,15 @@ final class StepScript {
 
     StepScript holdRequest(Sender sender, int blockedMessageCount, boolean connectionClosed, long startMs, long endMs) {
         return addEvent(
-                        endMs,
-                        new MessageHeld(
-                                sender,
-                                "held",
-                                true,
-                                false,
-                                blockedMessageCount,
-                                connectionClosed,
-                                TimeUnit.MILLISECONDS.toNanos(endMs - startMs)))
-                .delayService(sender, "held", startMs, endMs + 1, endMs + 1 - startMs);
+                endMs,
+                new MessageHeld(
+                        sender,
+                        "held",
+                        true,
+                        false,
+                        blockedMessageCount,
+                        connectionClosed,
+                        TimeUnit.MILLISECONDS.toNanos(endMs - startMs)));
     }
 
     StepScript delayService(Sender sender, String request, long startMs, long endMs, long longestWaitMs) {

@@ -4,7 +4,6 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
@@ -23,6 +22,7 @@ import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,8 +37,11 @@ class StepTriggerTest {
 
     /** Scripts a step that is due at {@link #DUE_MS}, in a workflow that host A has owned since time 0. */
     private static StepScript scriptWait(WaitKind kind, Guarantee guarantee, Duration stepTimeout) {
-        History history = History.createWithWait(
-                Runs.createManifestWithStepTimeout(guarantee, Runs.TAKEOVER_TIMEOUT, stepTimeout), kind);
+        return scriptWait(kind, Runs.createManifestWithStepTimeout(guarantee, Runs.TAKEOVER_TIMEOUT, stepTimeout));
+    }
+
+    private static StepScript scriptWait(WaitKind kind, Manifest manifest) {
+        History history = History.createWithWait(manifest, kind);
         StepScript script = history.scriptLoadStep().sendNeighbor(-1, A, 0);
         int workflow = history.plan.getWorkflowOfStep(script.step).index();
         long dueNs = TimeUnit.MILLISECONDS.toNanos(DUE_MS);
@@ -73,10 +76,10 @@ class StepTriggerTest {
     void shouldNotExcuseARepeatByAHoldThatEndedBeforeTheStepWasDue(WaitKind kind) {
         runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13)
                 .partitionHost(A, Partition.Target.SERVICES, 100, DUE_MS - 2000)
-                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+                .assertRepeat(Reason.UNDECLARED_SETTING);
         runTwice(scriptWait(kind), DUE_MS + 10, A, DUE_MS + 13)
                 .partitionHost(A, Partition.Target.SERVICES, 100, DUE_MS - 440)
-                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+                .assertRepeat(Reason.UNDECLARED_SETTING);
     }
 
     @ParameterizedTest
@@ -84,20 +87,19 @@ class StepTriggerTest {
     void shouldNeitherPassNorFailAnOwnerThatCanHaveClaimedTheStepAhead(WaitKind kind) {
         runTwice(scriptWait(kind), DUE_MS + 1000, B, DUE_MS + 10)
                 .injectFault(Fault.Kind.PAUSE, A, 1000, DUE_MS + 990)
-                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+                .assertRepeat(Reason.UNDECLARED_SETTING);
     }
 
-    /** An owner that runs a step which it never claimed leaves the same records, and deserves to fail. */
-    @Test
-    void knownIssueACorrectOwnerThatClaimedTheStepAheadIsBlocked() {
-        Reason reason = runTwice(scriptWait(WaitKind.LONG_TIMER), DUE_MS + 1000, B, DUE_MS + 10)
-                .injectFault(Fault.Kind.PAUSE, A, 1000, DUE_MS + 990)
-                .getRepeat()
-                .reason();
-
-        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.EXPLAINED_REPEAT))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("UNDETERMINED_REPEAT");
+    /** An owner that runs a step which it never claimed leaves the same records as one that claimed it ahead. */
+    @ParameterizedTest
+    @CsvSource({"true, EXPLAINED_REPEAT", "false, UNJUSTIFIED_REPEAT"})
+    void shouldJudgeAnOwnerThatWasDisplacedInTheWaitByClaimsAhead(boolean claimsAhead, Reason expected) {
+        Manifest manifest = RepeatScripts.changeManifest(fields -> fields.put("claimsAhead", claimsAhead));
+        for (WaitKind kind : WaitKind.values()) {
+            runTwice(scriptWait(kind, manifest), DUE_MS + 1000, B, DUE_MS + 10)
+                    .injectFault(Fault.Kind.PAUSE, A, 1000, DUE_MS + 990)
+                    .assertRepeat(expected);
+        }
     }
 
     @ParameterizedTest

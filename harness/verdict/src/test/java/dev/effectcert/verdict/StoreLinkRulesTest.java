@@ -16,17 +16,22 @@ import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptScenario;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 import static dev.effectcert.verdict.RepeatScripts.scriptWithoutTakeover;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -139,10 +144,40 @@ class StoreLinkRulesTest {
     void shouldProveALossByARefusalOnlyIfThePeerKnewTheWorkflow(int workflowOffset, Reason expected) {
         StepScript script = scriptPeerExit(false);
         int workflow = script.history.plan.getWorkflowOfStep(script.step).index() + workflowOffset;
-        var traffic = new ConnectionClosed.Traffic("", 0, 0, true, List.of(workflow));
-
-        script.addEvent(100, new ConnectionClosed(A, true, false, false, traffic))
+        refuseRequest(script, C, 100)
+                .addEvent(5, new WorkflowNamed(workflow, C, 0))
                 .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldNotTakeAPartitionForASlowStore() {
+        // Host A is cut off from before the step was claimable until after both executions.
+        var script = RepeatScripts.scriptStep()
+                .profileRequests(List.of("poll"), List.of())
+                .partitionHost(A, SERVICES, -2500, 1000)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(A, "first", 10)
+                .sendEffect(B, "second", 15);
+        Reason withoutWait = script.getRepeat().reason();
+
+        assertThat(withoutWait.getStatus()).isNotEqualTo(Status.MET);
+        script.delayService(A, "poll", -2400, 1001, 3401).assertRepeat(withoutWait);
+    }
+
+    @Test
+    void shouldNotProveALossByAPeersExitAndTheRefusalOfAnotherPeer() {
+        StepScript script = scriptPeerExit(false);
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
+        refuseRequest(script, B, 100)
+                .addEvent(5, new WorkflowNamed(workflow, C, 0))
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    private static StepScript refuseRequest(StepScript script, Sender peer, long timeMs) {
+        return script.addEvent(
+                timeMs,
+                new ConnectionEnded(
+                        A, NodeId.ofHost(peer.host()), false, Initiator.TARGET, RequestState.PENDING, "", 0));
     }
 
     private static StepScript scriptPeerExit(boolean isRefused) {
@@ -155,14 +190,17 @@ class StoreLinkRulesTest {
                 .injectFault(CRASH, C, 20, 3000)
                 .sendEffect(B, "second", 200);
         if (isRefused) {
-            script.addEvent(900, new ConnectionClosed(A, true, false)).sendEffect(A, "first", 1000);
+            int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
+            refuseRequest(script, C, 900)
+                    .addEvent(5, new WorkflowNamed(workflow, C, 0))
+                    .sendEffect(A, "first", 1000);
         }
         return script;
     }
 
     @ParameterizedTest
-    @CsvSource({"400, AVOIDABLE_REPEAT", "1500, UNDETERMINED_REPEAT"})
-    void shouldNotProveByAResetTheLossOfAnExecutionThatBeganLongAfterIt(long startMs, Reason expected) {
+    @CsvSource({"90, AVOIDABLE_REPEAT", "400, UNDETERMINED_REPEAT", "1500, UNDETERMINED_REPEAT"})
+    void shouldNotProveByAResetTheLossOfAnExecutionThatBeganAfterIt(long startMs, Reason expected) {
         scriptScenario()
                 .addEvent(100, new ConnectionsReset(A, 1, 0))
                 .holdAtGate(A, "first", startMs, startMs)

@@ -28,6 +28,12 @@ public sealed interface LinkEvent extends Event {
             long ageNs)
             implements LinkEvent {}
 
+    /**
+     * The host has opened a connection to {@code target} after the harness reset one on the same link. Each reset
+     * connection has at most one such record.
+     */
+    record ConnectionReopened(Sender sender, NodeId target) implements LinkEvent {}
+
     /** An experiment has begun to hold a message. Its release is a {@link HostEvent.MessageHeld}. */
     record MessageHoldStarted(Sender sender, String shape, boolean fromHost, boolean idleTraffic)
             implements LinkEvent {}

@@ -17,6 +17,9 @@ import dev.effectcert.evidence.event.HostEvent.LostConnectionDiscarded;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
@@ -146,6 +149,7 @@ public final class CellHistories {
             case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _, ConnectionClosedByHost _ ->
                 false;
             case IdleConnectionLost _, LostConnectionDiscarded _ -> false;
+            case ConnectionEnded end -> end.initiator() == Initiator.TARGET && end.requestState() != RequestState.IDLE;
             case FaultEvent _, HostEvent _, ExperimentEvent _, AgentStalled _ -> true;
             default -> false;
         };

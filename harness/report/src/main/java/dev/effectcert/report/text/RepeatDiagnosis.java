@@ -5,9 +5,10 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
@@ -208,7 +209,7 @@ final class RepeatDiagnosis {
             return Optional.of(LikelyCause.SHARED_RENEWAL_ENDED);
         }
         int failureIndex = history.findLastIndex(event -> event.getEvent() instanceof ConnectionsReset
-                || event.getEvent() instanceof ConnectionClosed
+                || (event.getEvent() instanceof ConnectionEnded end && end.requestState() != RequestState.IDLE)
                 || history.startsFault(event, Fault.Kind.LOST_REPLY, Fault.Kind.RESET));
         return failureIndex < 0 ? Optional.empty() : Optional.of(LikelyCause.STORE_ERROR_MISHANDLED);
     }

@@ -97,17 +97,13 @@ final class OwnershipKindChecker implements Checker {
 
     /** A broker closes the connection of a consumer that misses its heartbeats. */
     private boolean hasLostConnection(Recorded<GateEntered> ownerEntry, Recorded<?> takeover) {
-        return history.linkFacts()
-                .hasProvenClosure(
+        return history.connectionFacts()
+                .hasConnectionEnd(
                         ownerEntry.event().sender(),
                         new TimeRange(
                                 ownerEntry.timeNs(),
                                 clocks.convertTime(takeover, ownerEntry.getAgent())
-                                        .maxNs()),
-                        history.plan()
-                                .getWorkflowOfStep(ownerEntry.event().step())
-                                .index(),
-                        ownerEntry.timeNs());
+                                        .maxNs()));
     }
 
     @Override

@@ -158,10 +158,7 @@ final class ResendAnalysis {
             int host = attempt.event().sender().host();
             delays.addAll(convertPeriods(history.processFacts().streamForHost(host, attempt.getAgent()), agent));
             delays.addAll(convertPeriods(
-                    history.linkFacts()
-                            .streamForSender(attempt.event().sender())
-                            .filter(delay -> delay.kind() != Fact.Kind.UNMEASURED_SERVICE),
-                    agent));
+                    history.linkFacts().streamForSender(attempt.event().sender()), agent));
             history.streams()
                     .listSlowAckPeriods(host)
                     .forEach(period -> delays.add(clocks.convertRange(period, attempt.getAgent(), agent)));

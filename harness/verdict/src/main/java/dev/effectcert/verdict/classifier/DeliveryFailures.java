@@ -10,6 +10,7 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
+import dev.effectcert.verdict.facts.Tolerances;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.model.EngineTimeouts;
@@ -116,16 +117,17 @@ final class DeliveryFailures {
                     case LATE -> ack.delayNs() >= timeouts.ackNs();
                     // A sender that closes its connection early, under no fault, was denied nothing.
                     case CONNECTION_CLOSED ->
-                        ack.delayNs() + getRecordDelayNs() >= timeouts.ackNs() || isInterrupted(attempt, ack);
+                        ack.delayNs() + timeouts.getRecordDelayNs() >= timeouts.ackNs() || isInterrupted(attempt, ack);
                 })
-                || streamDisturbances(attempt.event().sender(), Kind.WITNESS_PARTITION::equals)
+                || streamFacts(attempt.event().sender(), Kind.WITNESS_PARTITION::equals)
                         .filter(partition -> partition.period().getLengthNs() >= timeouts.ackNs())
-                        .anyMatch(partition -> Math.abs(attempt.timeNs() - partition.getEndNs()) <= getRecordDelayNs());
+                        .anyMatch(partition ->
+                                Math.abs(attempt.timeNs() - partition.getEndNs()) <= timeouts.getRecordDelayNs());
     }
 
     private boolean isInterrupted(Recorded<Attempt> attempt, AckAnomaly ack) {
         TimeRange wait = new TimeRange(attempt.timeNs() - timeouts.stallNs(), attempt.timeNs() + ack.delayNs());
-        return streamDisturbances(attempt.event().sender(), Set.of(Kind.EXIT, Kind.WITNESS_PARTITION)::contains)
+        return streamFacts(attempt.event().sender(), Set.of(Kind.EXIT, Kind.WITNESS_PARTITION)::contains)
                 .filter(fault -> fault.kind() == Kind.EXIT || fault.period().getLengthNs() >= timeouts.ackNs())
                 .anyMatch(fault -> fault.period().overlapsRange(wait));
     }
@@ -138,7 +140,7 @@ final class DeliveryFailures {
     private boolean mayLackAck(Recorded<Attempt> attempt, Predicate<Kind> isDelay) {
         Stream<Fact> delays = Stream.concat(
                 Stream.ofNullable(anomalies.get(attempt.id())),
-                streamDisturbances(attempt.event().sender(), isDelay));
+                streamFacts(attempt.event().sender(), isDelay));
         TimeRange reach = new TimeRange(attempt.timeNs(), attempt.timeNs()).addMargin(timeouts.stallNs());
         long delayNs = Fact.mergePeriods(delays).stream()
                 .filter(reach::overlapsRange)
@@ -154,7 +156,7 @@ final class DeliveryFailures {
         boolean hasRival = step.getAttempts().stream()
                 .anyMatch(other -> other.event().sender().host() != sender.host());
         return hasRival
-                && streamDisturbances(sender, kind -> kind.delaysStore() && kind != Kind.UNMEASURED_SERVICE)
+                && streamFacts(sender, Kind::delaysStore)
                         .anyMatch(cause -> cause.period().overlapsRange(lastLease));
     }
 
@@ -173,7 +175,7 @@ final class DeliveryFailures {
                 .flatMap(period -> period.subtractRanges(ownWaits).stream())
                 .toList();
         List<TimeRange> outages = new ArrayList<>(otherWaits);
-        streamDisturbances(sender, LAB_DELAYS::contains)
+        streamFacts(sender, LAB_DELAYS::contains)
                 .filter(delay ->
                         delay.kind() == Kind.AGENT_STALL || otherWaits.stream().anyMatch(delay.period()::overlapsRange))
                 .forEach(delay -> outages.add(delay.period()));
@@ -181,22 +183,18 @@ final class DeliveryFailures {
     }
 
     /** Streams those that are on the clock of the agent of {@code sender}. */
-    private Stream<Fact> streamDisturbances(Sender sender, Predicate<Kind> isSelected) {
+    private Stream<Fact> streamFacts(Sender sender, Predicate<Kind> isSelected) {
         int agent = history.incarnations().getAgent(sender);
         return Stream.of(
                         history.processFacts().streamForHost(sender.host(), agent),
                         history.processFacts().streamCanaryLapses(agent),
                         history.linkFacts().streamForSender(sender))
-                .flatMap(disturbances -> disturbances)
+                .flatMap(facts -> facts)
                 .filter(cause -> isSelected.test(cause.kind()) && cause.agent() == agent)
                 .filter(cause -> cause.sender() == null || sender.equals(cause.sender()));
     }
 
     private long getDoubtfulWaitNs() {
-        return timeouts.ackNs() * 3 / 4;
-    }
-
-    private long getRecordDelayNs() {
-        return timeouts.stallNs() / Fact.RECORD_DELAY_DIVISOR;
+        return Tolerances.getDoubtfulAckWaitNs(timeouts.ackNs());
     }
 }

@@ -12,8 +12,11 @@ import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.facts.Certainty;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.match.Matcher;
 import dev.effectcert.verdict.model.EngineTimeouts;
-import dev.effectcert.verdict.model.LossMatcher;
+import dev.effectcert.verdict.model.LossSearch;
+import dev.effectcert.verdict.model.Match;
+import dev.effectcert.verdict.model.Premises;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -180,21 +183,31 @@ public final class MissingEffectClassifier {
         if (owners == null) {
             owners = new WorkflowOwners(history);
         }
-        if (new LossMatcher(history, timeouts, step, Certainty.PROVEN)
-                .matchAbandonment(opening, end, owners.selectCandidates(step, opening))
-                .isPresent()) {
+        LossSearch proofSearch = new LossSearch(history, step, Premises.createProven(history.plan()));
+        if (proofSearch.matchAbandonment(opening, end, owners.selectCandidates(step, opening))
+                instanceof Matcher.Assignment) {
             return Optional.empty();
         }
         String predicate = "was abandoned without an effect, and no execution of it is known to have been lost";
-        return new LossMatcher(history, timeouts, step, Certainty.POSSIBLE)
-                .matchAbandonment(opening, end)
-                .map(match -> Finding.createForStep(
-                        match.labNoise().isPresent() ? Reason.HARNESS_STALLED : Reason.UNDETERMINED_LOSS,
-                        step.getStep(),
-                        predicate + ", but " + match.formatDescription(Certainty.POSSIBLE),
-                        Stream.concat(records.stream(), match.listRecords().stream())
-                                .toList()))
-                .or(() -> Optional.of(Finding.createForStep(provenReason, step.getStep(), predicate, records)));
+        LossSearch doubtSearch = new LossSearch(history, step, Premises.createPossible(history.plan()));
+        return Optional.of(
+                switch (doubtSearch.matchAbandonment(opening, end, _ -> true)) {
+                    case Matcher.Assignment(Match match) ->
+                        Finding.createForStep(
+                                match.labNoise().isPresent() ? Reason.HARNESS_STALLED : Reason.UNDETERMINED_LOSS,
+                                step.getStep(),
+                                predicate + ", but " + match.formatDescription(Certainty.POSSIBLE),
+                                Stream.concat(records.stream(), match.listRecords().stream())
+                                        .toList());
+                    case Matcher.Undecided() ->
+                        Finding.createForStep(
+                                Reason.UNDETERMINED_LOSS,
+                                step.getStep(),
+                                predicate + ", but it has too many records to try every loss",
+                                records);
+                    case Matcher.Counterexample<Match> _ ->
+                        Finding.createForStep(provenReason, step.getStep(), predicate, records);
+                });
     }
 
     private StepRecords getRecords(int step) {

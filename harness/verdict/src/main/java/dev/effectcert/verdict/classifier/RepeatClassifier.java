@@ -11,10 +11,13 @@ import dev.effectcert.verdict.facts.Certainty;
 import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.match.Matcher;
 import dev.effectcert.verdict.model.EngineTimeouts;
 import dev.effectcert.verdict.model.EngineTraits;
-import dev.effectcert.verdict.model.LossMatcher;
+import dev.effectcert.verdict.model.LossSearch;
 import dev.effectcert.verdict.model.Match;
+import dev.effectcert.verdict.model.Premises;
+import dev.effectcert.verdict.model.Setting;
 import dev.effectcert.verdict.text.Messages;
 import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -32,10 +35,14 @@ public final class RepeatClassifier {
     private final RunHistory history;
     private final EngineTimeouts timeouts;
     private final EngineTraits traits;
+    private final Premises provenPremises;
+    private final Premises possiblePremises;
 
     public RepeatClassifier(RunHistory history) {
         this.history = history;
         timeouts = EngineTimeouts.fromPlan(history.plan());
+        provenPremises = Premises.createProven(history.plan());
+        possiblePremises = Premises.createPossible(history.plan());
         traits = history.run().manifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
                 ? EngineTraits.fromHistory(history)
                 : new EngineTraits(false, false, false, 0);
@@ -62,15 +69,50 @@ public final class RepeatClassifier {
                 > 1) {
             return createFinding(step, Reason.REPEATED_EFFECT, "under different logical ids", List.of());
         }
-        LossMatcher doubts = new LossMatcher(history, timeouts, step, Certainty.POSSIBLE);
-        Optional<Match> possibleMatch = doubts.matchRepeats(traits);
-        Optional<Match> provenMatch = doubts.isUndisturbed()
-                ? Optional.empty()
-                : new LossMatcher(history, timeouts, step, Certainty.PROVEN).matchRepeats(traits);
-        return provenMatch
-                .map(match -> describeExplained(step, match))
-                .or(() -> possibleMatch.map(match -> describeUndetermined(step, match)))
-                .orElseGet(() -> describeUnjustified(step));
+        if (matchRepeats(step, provenPremises) instanceof Matcher.Assignment(Match match)) {
+            return describeExplained(step, match);
+        }
+        return switch (matchRepeats(step, possiblePremises)) {
+            case Matcher.Assignment(Match match) -> describeDoubt(step, match);
+            case Matcher.Undecided() ->
+                createFinding(
+                        step,
+                        Reason.UNDETERMINED_REPEAT,
+                        "and the step has too many executions to try every order",
+                        List.of());
+            case Matcher.Counterexample(int lossCount) -> describeUnjustified(step, lossCount);
+        };
+    }
+
+    private Matcher.Result<Match> matchRepeats(StepRecords step, Premises premises) {
+        return new LossSearch(history, step, premises).matchRepeats(traits);
+    }
+
+    /** The lab's own noise comes first, since another run can remove it. */
+    private Finding describeDoubt(StepRecords step, Match match) {
+        Optional<Finding> omission = findOmittedSetting(step);
+        if (omission.isPresent()
+                && matchRepeats(step, Premises.createNoisy(history.plan()))
+                        instanceof Matcher.Assignment(Match noisyMatch)
+                && noisyMatch.labNoise().isPresent()) {
+            return describeUndetermined(step, noisyMatch);
+        }
+        return omission.orElseGet(() -> describeUndetermined(step, match));
+    }
+
+    private Optional<Finding> findOmittedSetting(StepRecords step) {
+        for (Setting setting : Setting.listOmitted(history.run().manifest())) {
+            if (matchRepeats(step, Premises.createDeclaring(history.plan(), setting))
+                    instanceof Matcher.Assignment(Match match)) {
+                return Optional.of(createFinding(
+                        step,
+                        Reason.UNDECLARED_SETTING,
+                        "and " + match.formatDescription(Certainty.POSSIBLE) + "; declare " + setting.getDeclaration()
+                                + " if the engine works that way",
+                        match.listRecords()));
+            }
+        }
+        return Optional.empty();
     }
 
     private Finding describeExplained(StepRecords step, Match match) {
@@ -91,7 +133,7 @@ public final class RepeatClassifier {
                 match.listRecords());
     }
 
-    private Finding describeUnjustified(StepRecords step) {
+    private Finding describeUnjustified(StepRecords step, int lossCount) {
         Optional<Recorded<WorkflowCompleted>> completion = history.findCompletionOfStep(step.getStep())
                 .filter(record -> step.getExecutions().stream()
                         .anyMatch(execution -> history.clocks().isBefore(record, execution.start())));
@@ -100,6 +142,7 @@ public final class RepeatClassifier {
                 Reason.UNJUSTIFIED_REPEAT,
                 (completion.isPresent() ? "one of them after the workflow was reported complete, " : "")
                         + "with more repeats than executions that were lost before them"
+                        + (lossCount > 0 ? ", which were at most " + lossCount : "")
                         + (looksLikeStepTimeout(step)
                                 ? "; its owner was still in the step's body, so declare timings.stepTimeout if the engine runs a slow step again by design"
                                 : ""),

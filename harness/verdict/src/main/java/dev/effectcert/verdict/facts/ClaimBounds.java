@@ -6,7 +6,6 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.timeline.TimeRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -46,15 +45,6 @@ public final class ClaimBounds {
     /** Returns when the first such message reached the proxy, or infinity. */
     public long findArrivalNs(PlannedWorkflow workflow, Sender sender) {
         return findEarliestNs(workflow, sender, 2);
-    }
-
-    /** Lists each recorded message that arrived by {@code timeNs}, as the range from its bound to its arrival. */
-    public List<TimeRange> listNamings(PlannedWorkflow workflow, Sender sender, long timeNs) {
-        LongArrayList bounds = boundsByWorkflow[workflow.index()];
-        return streamIndexes(bounds, sender)
-                .mapToObj(index -> new TimeRange(bounds.getLong(index + 1), bounds.getLong(index + 2)))
-                .filter(naming -> naming.maxNs() <= timeNs)
-                .toList();
     }
 
     /** Streams the times at which the recorded messages reached the proxy. */

@@ -4,6 +4,9 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
@@ -19,6 +22,10 @@ import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.ClockMode;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -28,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -40,8 +48,10 @@ public final class ProcessFacts {
     private final Map<Integer, List<Fact>> canaryLapsesByAgent = new TreeMap<>();
     private final List<Fact> serviceOutages = new ArrayList<>();
     private final List<Fact> hostExits = new ArrayList<>();
+    private final List<Fact> clockSkews = new ArrayList<>();
 
-    public ProcessFacts(Plan plan, RunLog log) {
+    /** {@code claimShapes} are those of the requests whose replies decide who wins a race. */
+    public ProcessFacts(Plan plan, RunLog log, Set<String> claimShapes) {
         for (Fault fault : plan.getFaults()) {
             log.findFaultEvent(fault, FaultLanded.class)
                     .ifPresent(landing -> log.findFaultEvent(fault, FaultStarted.class)
@@ -51,25 +61,26 @@ public final class ProcessFacts {
         long detectionDelayNs = plan.getStallThreshold().toNanos();
         addHostExits(log, detectionDelayNs);
         addServiceExits(plan, log, detectionDelayNs);
-        addExperimentActions(log);
+        addExperimentActions(log, claimShapes);
+        addClockSkews(log);
         addCanaryLapses(log, plan.getProfile().windows().canaryLapse().toNanos());
         for (Recorded<HostStalled> stall : log.listEvents(HostStalled.class)) {
-            addDisturbance(Fact.createMeasured(
+            addFact(Fact.createMeasured(
                     Kind.HOST_STALL,
                     stall.event().sender(),
                     stall,
                     stall.event().durationNs()));
         }
         for (Recorded<AgentStalled> stall : log.listEvents(AgentStalled.class)) {
-            addDisturbance(Fact.createMeasured(
+            addFact(Fact.createMeasured(
                     Kind.AGENT_STALL, null, stall, stall.event().durationNs()));
         }
         for (Recorded<DiskStalled> stall : log.listEvents(DiskStalled.class)) {
-            addDisturbance(Fact.createMeasured(
+            addFact(Fact.createMeasured(
                     Kind.DISK_STALL, null, stall, stall.event().durationNs()));
         }
         for (Recorded<ReadingPaused> pause : log.listEvents(ReadingPaused.class)) {
-            addDisturbance(Fact.createMeasured(
+            addFact(Fact.createMeasured(
                     Kind.AGENT_STALL,
                     pause.event().sender(),
                     pause,
@@ -79,9 +90,9 @@ public final class ProcessFacts {
 
     /** Streams what affected any incarnation of {@code host}, its {@code agent}, or the services. */
     public Stream<Fact> streamForHost(int host, int agent) {
-        Stream.Builder<Fact> disturbances = Stream.builder();
-        forEachOfHost(host, agent, disturbances);
-        return disturbances.build();
+        Stream.Builder<Fact> facts = Stream.builder();
+        forEachOfHost(host, agent, facts);
+        return facts.build();
     }
 
     public void forEachOfHost(int host, int agent, Consumer<Fact> consumer) {
@@ -94,14 +105,19 @@ public final class ProcessFacts {
         return hostExits.stream();
     }
 
+    /** Streams the periods in which one host's wall clock was skewed, which can end the lease of any host. */
+    public Stream<Fact> streamClockSkews() {
+        return clockSkews.stream();
+    }
+
     public Stream<Fact> streamServiceOutages() {
         return serviceOutages.stream().filter(outage -> outage.kind() == Kind.SERVICE_OUTAGE);
     }
 
-    public boolean overlapsAgentStall(Fact disturbance) {
-        return byAgent.getOrDefault(disturbance.agent(), List.of()).stream()
+    public boolean overlapsAgentStall(Fact fact) {
+        return byAgent.getOrDefault(fact.agent(), List.of()).stream()
                 .anyMatch(stall ->
-                        stall.kind() == Kind.AGENT_STALL && stall.period().overlapsRange(disturbance.period()));
+                        stall.kind() == Kind.AGENT_STALL && stall.period().overlapsRange(fact.period()));
     }
 
     /** Streams the periods in which the gateway of {@code agent} is not known to have accepted and read requests. */
@@ -135,11 +151,11 @@ public final class ProcessFacts {
                 .toList();
         if (fault.role() == Fault.Role.SERVICES) {
             Fact outage = new Fact(Kind.SERVICE_OUTAGE, null, start.getAgent(), period, records);
-            addDisturbance(outage);
+            addFact(outage);
             addDowntime(plan, log, outage, landing);
         }
         for (Sender target : start.event().targets()) {
-            listKinds(fault).forEach(kind -> addDisturbance(new Fact(kind, target, start.getAgent(), period, records)));
+            listKinds(fault).forEach(kind -> addFact(new Fact(kind, target, start.getAgent(), period, records)));
         }
     }
 
@@ -148,7 +164,7 @@ public final class ProcessFacts {
             case CRASH -> List.of(Kind.EXIT);
             case STOP -> List.of(Kind.STOP);
             case PAUSE -> List.of(Kind.PAUSE);
-            case LOST_REPLY, RESET -> List.of(Kind.BROKEN_LINK);
+            case LOST_REPLY, RESET -> List.of(Kind.RESET);
             // It touches one attempt, whose ack anomaly shows it.
             case WITHHELD_ACK -> List.of();
             case PARTITION ->
@@ -169,7 +185,7 @@ public final class ProcessFacts {
                     .anyMatch(known -> known.kind() == Kind.EXIT && sender.equals(known.sender()));
             if (!isFault) {
                 long endNs = findNextTimeNs(exit, readinessByHost.getOrDefault(sender.host(), List.of()).stream());
-                addDisturbance(Fact.createDetected(Kind.EXIT, sender, exit, detectionDelayNs, endNs));
+                addFact(Fact.createDetected(Kind.EXIT, sender, exit, detectionDelayNs, endNs));
             }
         }
     }
@@ -182,7 +198,7 @@ public final class ProcessFacts {
                     exit,
                     readiness.stream().filter(ready -> ready.event().service().equals(service)));
             Fact outage = Fact.createDetected(Kind.SERVICE_OUTAGE, null, exit, detectionDelayNs, endNs);
-            addDisturbance(outage);
+            addFact(outage);
             if (plan.getManifest().services().size() == 1) {
                 addDowntime(plan, log, outage, exit);
             }
@@ -196,45 +212,65 @@ public final class ProcessFacts {
         }
         long readyNs = outage.period().maxNs();
         long restartNs = findNextTimeNs(exit, log.listEvents(ServiceStarting.class, exit.getAgent()).stream());
-        // A bundle of version 0.2.0 or earlier has only the readiness, which is recorded some time after the restart.
+        // Without a record of the restart there is only the readiness, which follows it after some time.
         long endNs = restartNs <= readyNs ? restartNs : (exit.timeNs() + readyNs) / 2;
         if (endNs < TimeRange.INFINITY_NS) {
-            addDisturbance(new Fact(
+            addFact(new Fact(
                     Kind.SERVICES_DOWN, null, outage.agent(), new TimeRange(exit.timeNs(), endNs), outage.records()));
         }
     }
 
-    private void addExperimentActions(RunLog log) {
+    private void addExperimentActions(RunLog log, Set<String> claimShapes) {
         for (Recorded<MessageHeld> record : log.listEvents(MessageHeld.class)) {
             MessageHeld hold = record.event();
             Long delayNs = hold.replyDelayNs();
             if (delayNs != null) {
                 TimeRange period = new TimeRange(record.timeNs() - hold.durationNs() - delayNs, record.timeNs());
-                addDisturbance(new Fact(
+                addFact(new Fact(
                         Kind.REPLY_HOLD, hold.sender(), record.getAgent(), period, List.of(record.id()), delayNs));
                 continue;
             }
-            addDisturbance(Fact.createMeasured(classifyHold(hold), hold.sender(), record, hold.durationNs()));
+            addFact(Fact.createMeasured(classifyHold(hold, claimShapes), hold.sender(), record, hold.durationNs()));
             if (hold.connectionClosed()) {
-                addDisturbance(Fact.createMeasured(Kind.CLOSED_HOLD, hold.sender(), record, hold.durationNs()));
+                addFact(Fact.createMeasured(Kind.CLOSED_HOLD, hold.sender(), record, hold.durationNs()));
             }
         }
         for (Recorded<ConnectionsReset> reset : log.listEvents(ConnectionsReset.class)) {
             if (reset.event().connectionCount() > 0) {
-                addDisturbance(Fact.createMeasured(
-                        Kind.BROKEN_LINK,
-                        reset.event().sender(),
-                        reset,
-                        reset.event().durationNs()));
+                addFact(Fact.createMeasured(
+                        Kind.RESET, reset.event().sender(), reset, reset.event().durationNs()));
             }
         }
     }
 
-    private static Kind classifyHold(MessageHeld hold) {
+    private static Kind classifyHold(MessageHeld hold, Set<String> claimShapes) {
         if (hold.idleTraffic() && hold.fromHost()) {
             return Kind.POLL_HOLD;
         }
-        return hold.idleTraffic() || hold.blockedMessageCount() > 0 ? Kind.LINK_HOLD : Kind.MESSAGE_HOLD;
+        if (hold.idleTraffic() || hold.blockedMessageCount() > 0) {
+            return Kind.LINK_HOLD;
+        }
+        return hold.fromHost() && claimShapes.contains(hold.shape()) ? Kind.CLAIM_REQUEST_HOLD : Kind.MESSAGE_HOLD;
+    }
+
+    /** A skew acts before it is confirmed, and the leases that it dated outlast it, so it counts until its experiment ends. */
+    private void addClockSkews(RunLog log) {
+        List<Injection> injections = List.of();
+        for (EvidenceRecord record : log.getRecords()) {
+            if (record.event() instanceof ExperimentStarted(Experiment experiment)) {
+                injections = experiment.injections();
+            } else if (record.event() instanceof PointReached point
+                    && point.injection() < injections.size()
+                    && isSkew(injections.get(point.injection()).action())) {
+                Recorded<?> start = new Recorded<>(record.id(), record.timeNs(), point);
+                long endNs = findNextTimeNs(start, log.listEvents(ExperimentEnded.class).stream());
+                clockSkews.add(Fact.createForRecord(Kind.CLOCK_SKEW, null, start, start.timeNs(), endNs));
+            }
+        }
+    }
+
+    private static boolean isSkew(ActionKind action) {
+        return action.getClockMode() != ClockMode.REAL && !action.isClockJump();
     }
 
     private static long findNextTimeNs(Recorded<?> exit, Stream<? extends Recorded<?>> records) {
@@ -245,21 +281,21 @@ public final class ProcessFacts {
     }
 
     /** Agent 0 runs the services of the main deployment, and a cell's are on the agent of its hosts. */
-    private static boolean affectsServices(Fact disturbance) {
-        return !disturbance.kind().isLabStall() || (disturbance.kind() == Kind.DISK_STALL && disturbance.agent() == 0);
+    private static boolean affectsServices(Fact fact) {
+        return !fact.kind().isLabStall() || (fact.kind() == Kind.DISK_STALL && fact.agent() == 0);
     }
 
-    private void addDisturbance(Fact disturbance) {
-        if (disturbance.kind() == Kind.EXIT) {
-            hostExits.add(disturbance);
+    private void addFact(Fact fact) {
+        if (fact.kind() == Kind.EXIT) {
+            hostExits.add(fact);
         }
-        Sender sender = disturbance.sender();
+        Sender sender = fact.sender();
         if (sender != null) {
-            byHost.computeIfAbsent(sender.host(), _ -> new ArrayList<>()).add(disturbance);
-        } else if (affectsServices(disturbance)) {
-            serviceOutages.add(disturbance);
+            byHost.computeIfAbsent(sender.host(), _ -> new ArrayList<>()).add(fact);
+        } else if (affectsServices(fact)) {
+            serviceOutages.add(fact);
         } else {
-            byAgent.computeIfAbsent(disturbance.agent(), _ -> new ArrayList<>()).add(disturbance);
+            byAgent.computeIfAbsent(fact.agent(), _ -> new ArrayList<>()).add(fact);
         }
     }
 }

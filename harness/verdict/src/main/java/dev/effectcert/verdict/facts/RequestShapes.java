@@ -21,9 +21,6 @@ import java.util.stream.Stream;
 
 /** What the fault-free parts of a run show of each request shape: its held control steps and its quiet window. */
 final class RequestShapes {
-    /** A shape that waited for this share of the quiet window, on any host, waits by design. */
-    private static final double LONG_POLL_SHARE = 2.0 / 3;
-
     private record HostRequest(Sender sender, String request) {}
 
     private final Set<String> promptShapes = new HashSet<>();
@@ -89,7 +86,8 @@ final class RequestShapes {
         }
         waits.forEach((key, parts) -> {
             // The parts of one wait overlap.
-            if (TimeRange.UNBOUNDED.measureOverlapNs(TimeRange.mergeRanges(parts)) >= LONG_POLL_SHARE * windowNs) {
+            if (TimeRange.UNBOUNDED.measureOverlapNs(TimeRange.mergeRanges(parts))
+                    >= Tolerances.LONG_POLL_SHARE * windowNs) {
                 waitingShapes.add(key.request());
             }
         });

@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.ClaimBounds;
+import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFacts;
 import dev.effectcert.verdict.timeline.Clocks;
@@ -16,6 +17,7 @@ import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The result of the first pass over a run's evidence: everything but the records of most steps. */
@@ -30,7 +32,8 @@ public record RunHistory(
         Clocks clocks,
         Incarnations incarnations,
         ProcessFacts processFacts,
-        LinkFacts linkFacts) {
+        LinkFacts linkFacts,
+        ConnectionFacts connectionFacts) {
 
     /** Reads all streams in parallel. */
     public static RunHistory scanEvidence(EvidenceSource source, Plan plan) {
@@ -42,7 +45,8 @@ public record RunHistory(
         steps.indexSteps();
         RunLog log = new RunLog(streams.getRunRecords());
         Clocks clocks = new Clocks(log.listEvents(ClockMarker.class));
-        ProcessFacts disturbances = new ProcessFacts(plan, log);
+        ProcessFacts processFacts = new ProcessFacts(plan, log, Set.of());
+        LinkFacts linkFacts = new LinkFacts(plan, log, processFacts);
         return new RunHistory(
                 run,
                 plan,
@@ -53,8 +57,9 @@ public record RunHistory(
                 log,
                 clocks,
                 new Incarnations(run, plan, log),
-                disturbances,
-                new LinkFacts(plan, log, clocks, disturbances));
+                processFacts,
+                linkFacts,
+                new ConnectionFacts(plan, log, clocks, processFacts, linkFacts));
     }
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {

@@ -12,13 +12,12 @@ import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.LinkEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
-import dev.effectcert.evidence.event.RunEvent.HeldRequestsExcluded;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
-import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
@@ -26,6 +25,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFacts;
@@ -55,8 +55,9 @@ public final class StepHistories {
     private final Plan plan;
     private final RunLog log;
     private final Clocks clocks;
-    private final ProcessFacts disturbances;
+    private final ProcessFacts facts;
     private final LinkFacts links;
+    private final ConnectionFacts connections;
     private final Map<RecordId, EvidenceRecord> recordsById = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByStep = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByWorkflow = new HashMap<>();
@@ -66,8 +67,9 @@ public final class StepHistories {
         this.plan = plan;
         log = new RunLog(records);
         clocks = new Clocks(log.listEvents(ClockMarker.class));
-        disturbances = new ProcessFacts(plan, log);
-        links = new LinkFacts(plan, log, clocks, disturbances);
+        facts = new ProcessFacts(plan, log, Set.of());
+        links = new LinkFacts(plan, log, facts);
+        connections = new ConnectionFacts(plan, log, clocks, facts, links);
         for (EvidenceRecord record : records) {
             int step = record.getStep();
             if (step >= 0) {
@@ -106,12 +108,11 @@ public final class StepHistories {
                                 List.of(
                                         FaultEvent.class,
                                         HostEvent.class,
+                                        LinkEvent.class,
                                         ClockMarker.class,
                                         AgentStalled.class,
                                         DiskStalled.class,
                                         ReadingPaused.class,
-                                        ServiceLatencyMonitored.class,
-                                        HeldRequestsExcluded.class,
                                         PhaseStarted.class,
                                         Sealed.class))
                         .withWorkflows(selectedWorkflows),
@@ -133,7 +134,7 @@ public final class StepHistories {
                 .filter(record ->
                         !(record.event() instanceof WorkflowNamed naming) || executors.contains(naming.sender()))
                 .forEach(records::add);
-        records.addAll(listDisturbanceRecords(clocks.sortByTime(records, agent)));
+        records.addAll(listFactRecords(clocks.sortByTime(records, agent)));
         for (Fault fault : plan.getFaults()) {
             if (fault.step() == step) {
                 records.addAll(log.getRecordsByFault().getOrDefault(fault.id(), List.of()));
@@ -147,30 +148,32 @@ public final class StepHistories {
                         .toList());
     }
 
-    private List<EvidenceRecord> listDisturbanceRecords(List<EvidenceRecord> timeline) {
+    private List<EvidenceRecord> listFactRecords(List<EvidenceRecord> timeline) {
         // A lease can age before the step's first record.
         Duration takeoverTimeout = plan.getManifest().timings().takeoverTimeout();
         long leaseNs = takeoverTimeout == null ? 0 : takeoverTimeout.toNanos();
         return timeline.stream()
                 .flatMap(record -> findSender(record.event()).stream()
-                        .flatMap(
-                                sender -> streamDisturbances(sender, record.id().agent())))
+                        .flatMap(sender -> streamFacts(sender, record.id().agent())))
                 .distinct()
-                .filter(disturbance -> disturbance
-                        .period()
+                .filter(fact -> fact.period()
                         .overlapsRange(new TimeRange(
-                                clocks.convertTime(timeline.getFirst(), disturbance.agent())
+                                clocks.convertTime(timeline.getFirst(), fact.agent())
                                                 .minNs()
                                         - leaseNs / 2,
-                                clocks.convertTime(timeline.getLast(), disturbance.agent())
+                                clocks.convertTime(timeline.getLast(), fact.agent())
                                         .maxNs())))
-                .flatMap(disturbance -> disturbance.records().stream())
+                .flatMap(fact -> fact.records().stream())
                 .map(recordsById::get)
                 .toList();
     }
 
-    private Stream<Fact> streamDisturbances(Sender sender, int agent) {
-        return Stream.concat(disturbances.streamForHost(sender.host(), agent), links.streamForSender(sender));
+    private Stream<Fact> streamFacts(Sender sender, int agent) {
+        return Stream.of(
+                        facts.streamForHost(sender.host(), agent),
+                        links.streamForSender(sender),
+                        connections.streamDoubts(sender, TimeRange.UNBOUNDED, TimeRange.INFINITY_NS))
+                .flatMap(source -> source);
     }
 
     private static Optional<Sender> findSender(Event event) {

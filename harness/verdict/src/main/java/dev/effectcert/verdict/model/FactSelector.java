@@ -4,13 +4,13 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Capability;
-import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.facts.Certainty;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
-import dev.effectcert.verdict.history.Execution;
+import dev.effectcert.verdict.facts.Tolerances;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -19,9 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Selects what touched one executor of a step, and puts it on that executor's clock. A proof gets no noise. */
@@ -31,72 +30,70 @@ final class FactSelector {
     private final EngineTimeouts timeouts;
     private final Certainty certainty;
     private final List<Fact> claims;
-    private final Map<Sender, Long> executionCounts;
+    private final Premises premises;
     private final Map<RecordId, Fact> anomalies;
 
-    FactSelector(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
+    FactSelector(RunHistory history, StepRecords step, Premises premises) {
         this.history = history;
         this.step = step;
-        this.timeouts = timeouts;
-        this.certainty = certainty;
+        this.premises = premises;
+        timeouts = premises.timeouts();
+        certainty = premises.certainty();
         anomalies = step.indexAckAnomalies();
-        executionCounts = Stream.concat(
-                        step.listEvents(GateEntered.class).stream()
-                                .map(entry -> entry.event().sender()),
-                        step.getExecutions().stream()
-                                .filter(execution -> !(execution.start().event() instanceof GateEntered))
-                                .map(Execution::executor))
-                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
         claims = new ArrayList<>(step.listHolds());
         claims.removeIf(hold -> hold.kind() == Kind.GATE_HOLD);
     }
 
     /** Returns a new list, without what ended too long before {@code claimNs} to have aged a lease. */
-    List<Fact> selectDisturbances(
-            Sender executor, int agent, long claimNs, long startNs, List<Recorded<Attempt>> attempts) {
+    List<Fact> selectFacts(
+            Sender executor, int agent, long claimNs, Activity activity, List<Recorded<Attempt>> attempts) {
+        long startNs = activity.startNs();
         TimeRange window = new TimeRange(claimNs - timeouts.getSettlementNs(), findLastRecordNs(agent));
         List<Fact> selected = new ArrayList<>();
-        Consumer<Fact> selector = disturbance -> {
-            if (disturbance.sender() == null || executor.equals(disturbance.sender())) {
-                addDisturbance(classifyReplyHold(disturbance, startNs, attempts), agent, window, selected);
+        Consumer<Fact> selector = fact -> {
+            if (fact.sender() == null || executor.equals(fact.sender())) {
+                addFact(
+                        classifyReset(classifyReplyHold(fact, startNs, attempts), executor, activity),
+                        agent,
+                        window,
+                        selected);
             }
         };
         history.processFacts().forEachOfHost(executor.host(), agent, selector);
         claims.forEach(selector);
         history.linkFacts().forEachOfSender(executor, window, selector);
-        listClosures(executor, window, startNs).forEach(selector);
-        // The start of an abandoned execution is the record that shows it abandoned.
-        history.linkFacts()
-                .getStaleConnections()
-                .listFailures(
-                        executor,
-                        window,
-                        attempts.isEmpty() ? claimNs : startNs,
-                        attempts.isEmpty()
-                                ? TimeRange.INFINITY_NS
-                                : history.clocks()
-                                        .convertTime(attempts.getFirst(), agent)
-                                        .minNs())
-                .forEach(selector);
+        history.connectionFacts().streamDoubts(executor, window, startNs).forEach(selector);
+        if (premises.dependsOnClocks()) {
+            history.processFacts().streamClockSkews().forEach(selector);
+        }
         if (hasPeerLinks()) {
             streamPeerExits(executor).forEach(selector);
         }
         for (Recorded<Attempt> attempt : attempts) {
             Fact anomaly = anomalies.get(attempt.id());
             if (anomaly != null) {
-                addDisturbance(anomaly, agent, window, selected);
+                addFact(anomaly, agent, window, selected);
             }
         }
         if (!attempts.isEmpty()) {
             step.listRefusals(attempts.getFirst().event().executionId())
-                    .forEach(refusal -> addDisturbance(refusal, agent, window, selected));
+                    .forEach(refusal -> addFact(refusal, agent, window, selected));
         }
         return selected;
     }
 
+    /** An execution that began under its lease, after its host had reconnected, was not lost by the reset. */
+    private Fact classifyReset(Fact reset, Sender executor, Activity activity) {
+        boolean isSurvived = reset.kind() == Kind.RESET
+                && !premises.model().losesClaimWithConnection()
+                && activity.start().event() instanceof GateEntered
+                && history.connectionFacts().hasReconnected(executor, reset, activity.startNs());
+        return isSurvived ? reset.withKind(Kind.SURVIVED_RESET) : reset;
+    }
+
     /** A reply from an execution that is under way acknowledges no grant: it answers a probe, or reports the result. */
     private Fact classifyReplyHold(Fact hold, long startNs, List<Recorded<Attempt>> attempts) {
-        long replyNs = hold.getStartNs() + hold.doubtNs();
+        long replyNs = hold.getStartNs() + hold.startUncertaintyNs();
         boolean isFromExecution = hold.kind() == Kind.REPLY_HOLD
                 && (startNs < hold.getStartNs()
                         || attempts.stream()
@@ -125,22 +122,22 @@ final class FactSelector {
                 .flatMap(peer -> history.processFacts()
                         .streamForHost(peer.host(), history.incarnations().getAgent(peer))
                         .filter(hold -> peer.equals(hold.sender())))
-                .filter(hold -> hold.kind() == Kind.PAUSE || hold.kind() == Kind.LINK_PARTITION)
-                .map(hold -> convertDisturbance(hold, agent))
+                .filter(hold -> hold.kind().cutsOffHost())
+                .map(hold -> convertFact(hold, agent))
                 .filter(hold -> Math.abs(startNs - hold.getEndNs()) <= timeouts.stallNs())
                 .map(hold -> new Fact(Kind.SERVICE_DELAY, executor, agent, hold.period(), hold.records()))
                 .toList();
     }
 
     /** Streams the part of each of the executor's pauses in which a grant can have been pushed to it. */
-    Stream<Fact> streamPushPeriods(Sender executor, List<Fact> disturbances) {
+    Stream<Fact> streamPushPeriods(Sender executor, List<Fact> facts) {
         PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
-        return disturbances.stream().filter(pause -> pause.kind() == Kind.PAUSE).flatMap(pause -> {
+        return facts.stream().filter(pause -> pause.kind() == Kind.PAUSE).flatMap(pause -> {
             if (certainty == Certainty.POSSIBLE && hasPeerLinks()) {
                 return Stream.of(pause);
             }
             // The start of a pause is recorded early, and its end late.
-            TimeRange paused = pause.period().addMargin(-timeouts.stallNs() / 2);
+            TimeRange paused = pause.period().addMargin(-Tolerances.getPauseMarginNs(timeouts.stallNs()));
             return history.claimBounds()
                     .streamArrivalsNs(workflow, executor)
                     .filter(paused::containsTime)
@@ -152,22 +149,21 @@ final class FactSelector {
         return history.run().manifest().capabilities().contains(Capability.PEER_LINKS);
     }
 
-    private void addDisturbance(Fact disturbance, int agent, TimeRange window, List<Fact> selected) {
-        if ((disturbance.agent() == agent && !disturbance.period().overlapsRange(window))
-                || (certainty == Certainty.PROVEN && !isProven(disturbance))) {
+    private void addFact(Fact fact, int agent, TimeRange window, List<Fact> selected) {
+        if ((fact.agent() == agent && !fact.period().overlapsRange(window))
+                || (certainty == Certainty.PROVEN && !isProven(fact))) {
             return;
         }
-        Fact converted = convertDisturbance(disturbance, agent);
+        Fact converted = convertFact(fact, agent);
         if (converted.period().getLengthNs() >= 0 && converted.period().overlapsRange(window)) {
             selected.addAll(converted.kind() == Kind.HOST_STALL ? splitStall(converted) : List.of(converted));
         }
     }
 
     /** An agent that stalled during a wait may have timed its own stall. */
-    private boolean isProven(Fact disturbance) {
-        boolean isWait = disturbance.kind() == Kind.SLOW_STORE || disturbance.kind() == Kind.CLAIM_HOLD;
-        return !disturbance.kind().isNoise()
-                && !(isWait && history.processFacts().overlapsAgentStall(disturbance));
+    private boolean isProven(Fact fact) {
+        boolean isWait = fact.kind() == Kind.SLOW_STORE || fact.kind() == Kind.CLAIM_HOLD;
+        return !fact.kind().isNoise() && !(isWait && history.processFacts().overlapsAgentStall(fact));
     }
 
     /** A host that sent any effect during a gap in its health checks was running then. */
@@ -195,50 +191,62 @@ final class FactSelector {
     }
 
     private Stream<Fact> streamPeerExits(Sender executor) {
-        Manifest manifest = history.run().manifest();
-
         return history.processFacts()
                 .streamHostExits()
                 .filter(exit -> !executor.equals(exit.sender()))
-                .filter(exit -> certainty == Certainty.POSSIBLE || hasClosedLink(executor, exit))
-                .map(exit -> new Fact(
-                        manifest.services().isEmpty() ? Kind.PEER_EXIT : Kind.PEER_EXIT_BESIDE_SERVICE,
-                        null,
-                        exit.agent(),
-                        new TimeRange(exit.getStartNs(), exit.getStartNs() + exit.doubtNs() + timeouts.stallNs()),
-                        exit.records(),
-                        exit.doubtNs()));
+                .flatMap(exit -> {
+                    TimeRange period = new TimeRange(
+                            exit.getStartNs(), exit.getStartNs() + exit.startUncertaintyNs() + timeouts.stallNs());
+                    Fact doubt = new Fact(
+                            Kind.UNRELATED_PEER_EXIT,
+                            null,
+                            exit.agent(),
+                            period,
+                            exit.records(),
+                            exit.startUncertaintyNs());
+                    return Stream.concat(
+                            findFailedRequest(executor, exit).map(request -> provePeerExit(doubt, request)).stream(),
+                            Stream.of(doubt));
+                });
     }
 
-    /** An executor whose requests all succeeded while a peer was down has not shown that it depends on that peer. */
-    private boolean hasClosedLink(Sender executor, Fact exit) {
+    /** Only a failed request to a peer that knew the workflow shows that the executor depended on that peer. */
+    private Optional<? extends Recorded<?>> findFailedRequest(Sender executor, Fact exit) {
+        Sender peer = Objects.requireNonNull(exit.sender());
         TimeRange downtime = history.clocks()
                 .convertRange(
                         exit.period(), exit.agent(), history.incarnations().getAgent(executor));
-        return listClosures(executor, downtime, TimeRange.INFINITY_NS).stream()
-                .anyMatch(closure -> closure.kind() != Kind.UNATTRIBUTED_CLOSED_LINK
-                        && closure.kind() != Kind.UNATTRIBUTED_STALE_LINK);
+        return history.connectionFacts()
+                .findFailedRequest(executor, NodeId.ofHost(peer.host()), downtime)
+                .filter(_ -> history.claimBounds().findBoundNs(history.plan().getWorkflowOfStep(step.getStep()), peer)
+                        < TimeRange.INFINITY_NS);
     }
 
-    private List<Fact> listClosures(Sender executor, TimeRange window, long startNs) {
-        int workflow = history.plan().getWorkflowOfStep(step.getStep()).index();
-        return history.linkFacts()
-                .listClosures(executor, window, workflow, startNs, executionCounts.getOrDefault(executor, 1L));
+    /** A service may hold all of the engine's state, so beside one the loss is the failed request, and not the exit. */
+    private Fact provePeerExit(Fact exit, Recorded<?> request) {
+        return history.run().manifest().services().isEmpty()
+                ? exit.withKind(Kind.PEER_EXIT)
+                : new Fact(
+                        Kind.PEER_EXIT,
+                        null,
+                        request.getAgent(),
+                        new TimeRange(request.timeNs() - timeouts.getRecordDelayNs(), request.timeNs()),
+                        exit.records());
     }
 
-    private Fact convertDisturbance(Fact disturbance, int agent) {
-        TimeRange period = disturbance.period();
-        TimeRange start = new TimeRange(period.minNs(), period.minNs() + disturbance.doubtNs());
+    private Fact convertFact(Fact fact, int agent) {
+        TimeRange period = fact.period();
+        TimeRange start = new TimeRange(period.minNs(), period.minNs() + fact.startUncertaintyNs());
         TimeRange end = new TimeRange(period.maxNs(), period.maxNs());
         // This kind rules claims out, so its longer bounds are the less favorable ones.
-        Certainty bounds = disturbance.kind() == Kind.SERVICES_DOWN ? certainty.getOpposite() : certainty;
+        Certainty bounds = fact.kind() == Kind.SERVICES_DOWN ? certainty.getOpposite() : certainty;
         return new Fact(
-                disturbance.kind(),
-                disturbance.sender(),
+                fact.kind(),
+                fact.sender(),
                 agent,
                 new TimeRange(
-                        bounds.selectStartNs(history.clocks().convertRange(start, disturbance.agent(), agent)),
-                        bounds.selectDeadlineNs(history.clocks().convertRange(end, disturbance.agent(), agent))),
-                disturbance.records());
+                        bounds.selectStartNs(history.clocks().convertRange(start, fact.agent(), agent)),
+                        bounds.selectDeadlineNs(history.clocks().convertRange(end, fact.agent(), agent))),
+                fact.records());
     }
 }

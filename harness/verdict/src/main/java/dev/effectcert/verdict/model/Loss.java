@@ -17,28 +17,28 @@ public record Loss(Type type, Sender executor, long timeNs, long nextClaimNs, Fa
     /**
      * A kind of loss, which its rule defines.
      *
-     * @param object what the executor lost, such as "its lease"
      * @param isAvoidable whether the executor kept its lease, so that it could have retried instead
      * @param isSingleUse whether one cause can end only one execution of a step. Any other loss takes time to recur
      */
-    public record Type(String object, boolean isAvoidable, boolean isSingleUse) {
-        static Type createSingleUse(String object) {
-            return new Type(object, false, true);
+    public record Type(Rule rule, boolean isAvoidable, boolean isSingleUse) {
+        static Type createSingleUse(Rule rule) {
+            return new Type(rule, false, true);
         }
 
-        static Type createRecurring(String object) {
-            return new Type(object, false, false);
+        static Type createRecurring(Rule rule) {
+            return new Type(rule, false, false);
         }
 
         Type toAvoidable() {
-            return new Type(object, true, isSingleUse);
+            return new Type(rule, true, isSingleUse);
         }
     }
 
-    /** Returns a clause, such as "host 0 (incarnation 1) lost its lease through a pause of 3000 ms". */
+    /** Returns a clause, such as "host 0 (incarnation 1) lost its lease through a pause of 3000 ms (rule lease-expiry)". */
     public String formatDescription(Certainty certainty) {
         return Messages.formatSender(executor) + (certainty == Certainty.PROVEN ? " lost " : " may have lost ")
-                + type.object() + " through " + cause.formatDescription();
+                + type.rule().getLostObject() + " through " + cause.formatDescription() + " (rule "
+                + type.rule().getCode() + ")";
     }
 
     Loss withNextClaim(long claimNs) {
@@ -53,7 +53,14 @@ public record Loss(Type type, Sender executor, long timeNs, long nextClaimNs, Fa
     /** Causes with a common record are one event, as are the connections that one hold ended. */
     boolean isUsedUpBy(Loss earlier) {
         return type.isSingleUse()
-                && type.equals(earlier.type)
+                && earlier.type.isSingleUse()
+                && (type.rule() == earlier.type.rule() || (endsLease() && earlier.endsLease()))
                 && !Collections.disjoint(cause.records(), earlier.cause.records());
+    }
+
+    private boolean endsLease() {
+        return type.rule() == Rule.LEASE_EXPIRY
+                || type.rule() == Rule.SESSION_EXPIRY
+                || type.rule() == Rule.LATE_RENEWAL;
     }
 }

@@ -11,18 +11,18 @@ import java.util.stream.Stream;
 /**
  * One loss for each repeat of a step, or for its abandonment.
  *
- * @param losses in the order of the executions; empty if the search was cut short
+ * @param losses in the order of the executions
  * @param labNoise what the lab itself did that leaves this match in doubt
  */
 public record Match(List<Loss> losses, Optional<Fact> labNoise) {
     private static final int MAX_DESCRIBED_LOSSES = 3;
 
-    static Match create(List<Ownership> owners, List<Loss> losses, EngineTimeouts timeouts) {
+    static Match create(Chain chain, EngineTimeouts timeouts) {
+        List<Loss> losses = chain.losses();
         Stream<Fact> stalls =
-                owners.stream().flatMap(owner -> owner.streamDisturbances(Kind.AGENT_STALL, Kind.DISK_STALL));
+                chain.owners().stream().flatMap(owner -> owner.streamFacts(Kind.AGENT_STALL, Kind.DISK_STALL));
         Stream<Fact> ambiguousHolds = losses.stream().map(Loss::cause).filter(cause -> isAmbiguous(cause, timeouts));
-        return new Match(
-                List.copyOf(losses), Stream.concat(ambiguousHolds, stalls).findFirst());
+        return new Match(losses, Stream.concat(ambiguousHolds, stalls).findFirst());
     }
 
     /** Returns whether the lab delayed something for less than the timeout that would have made it a loss. */
@@ -35,9 +35,6 @@ public record Match(List<Loss> losses, Optional<Fact> labNoise) {
     }
 
     public String formatDescription(Certainty certainty) {
-        if (losses.isEmpty()) {
-            return "the step has too many executions to try every order";
-        }
         List<String> clauses = losses.stream()
                 .map(loss -> loss.formatDescription(certainty))
                 .distinct()

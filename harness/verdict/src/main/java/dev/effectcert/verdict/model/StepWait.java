@@ -6,18 +6,17 @@ import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.TimerDeclared;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.Certainty;
+import dev.effectcert.verdict.facts.Tolerances;
 import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.TimeRange;
+import java.time.Duration;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/**
- * The signal, timer or tick that one step waits for. An engine may claim the step ahead of it, but no record shows such
- * a claim. So a loss before the step was due proves nothing, and leaves doubt.
- */
+/** The signal, timer or tick that one step waits for. */
 final class StepWait {
     private static final int WAITING_STEP_INDEX = 1;
 
@@ -29,27 +28,29 @@ final class StepWait {
     /** By how much an engine's clock is taken to run ahead of the agent's. */
     private final long marginNs;
 
-    StepWait(RunHistory history, StepRecords step, EngineTimeouts timeouts, Certainty certainty) {
+    StepWait(RunHistory history, StepRecords step, Premises premises) {
         this.history = history;
         this.step = step;
-        this.certainty = certainty;
+        certainty = premises.certainty();
         workflow = history.plan().getWorkflowOfStep(step.getStep());
-        marginNs = timeouts.getRecordDelayNs();
+        Duration skew = history.run().manifest().timings().clockSkewTolerance();
+        boolean isSkewed = history.processFacts().streamClockSkews().findAny().isPresent();
+        marginNs = premises.getRecordDelayNs() + (isSkewed && skew != null ? skew.toNanos() : 0);
     }
 
     /**
-     * Returns when the step was due on the clock of {@code agent}, or minus infinity if that bounds no claim.
+     * Returns when the step was due on the clock of {@code agent}, or minus infinity if the engine is not bound by that.
      *
      * @param openingNs when the step's dependency was sent, on the same clock
      */
     long findDueNs(long openingNs, int agent) {
-        if (workflow.waitKind() == null || certainty == Certainty.POSSIBLE) {
+        if (workflow.waitKind() == null) {
             return -TimeRange.INFINITY_NS;
         }
         long firstStartNs = step.getExecutions().stream()
-                .limit(LossMatcher.MAX_EXECUTIONS)
+                .limit(Tolerances.MAX_EXECUTIONS)
                 // A displaced owner that skips the wait does not show that the engine's timers are early.
-                .filter(execution -> !wasHeld(execution))
+                .filter(execution -> certainty == Certainty.POSSIBLE || !wasHeld(execution))
                 .mapToLong(execution ->
                         history.clocks().convertTime(execution.start(), agent).maxNs())
                 .reduce(TimeRange.INFINITY_NS, Math::min);
@@ -67,8 +68,10 @@ final class StepWait {
                         .convertTime(submission, start.getAgent())
                         .minNs())
                 .orElse(-TimeRange.INFINITY_NS);
-        return history.processFacts()
-                .streamForHost(execution.executor().host(), start.getAgent())
+        return Stream.concat(
+                        history.processFacts()
+                                .streamForHost(execution.executor().host(), start.getAgent()),
+                        history.linkFacts().streamForSender(execution.executor()))
                 .anyMatch(hold -> hold.kind().isHold()
                         && hold.period().overlapsRange(new TimeRange(submissionNs, start.timeNs())));
     }

@@ -4,18 +4,19 @@ import dev.effectcert.verdict.facts.Fact.Kind;
 import java.util.stream.Stream;
 
 /** A draining executor may give up a step that it has sent or will never send, but not one that it goes on to send. */
-final class StopRule implements LossRule {
-    private static final Loss.Type TYPE = Loss.Type.createSingleUse("the step");
+final class StopRule {
+    private static final Loss.Type TYPE = Loss.Type.createSingleUse(Rule.GRACEFUL_STOP);
 
-    @Override
-    public Stream<Loss> streamLosses(Handover handover) {
+    private StopRule() {}
+
+    static Stream<Loss> streamLosses(Handover handover) {
         // An attempt after the exit came from an outbox.
-        long sentNs = handover.owner().attemptTimesNs().stream()
-                .filter(timeNs -> timeNs <= handover.owner().exitNs())
+        long sentNs = handover.owner().activity().attemptTimesNs().stream()
+                .filter(timeNs -> timeNs <= handover.owner().deadlines().exitNs())
                 .findFirst()
                 .orElse(handover.claimNs());
         return handover.owner()
-                .streamDisturbances(Kind.STOP)
+                .streamFacts(Kind.STOP)
                 .map(stop -> handover.createLoss(TYPE, Math.max(stop.getStartNs(), sentNs), stop));
     }
 }

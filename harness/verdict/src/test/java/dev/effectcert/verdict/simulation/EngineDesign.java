@@ -178,13 +178,15 @@ record EngineDesign(
         return takeoverTimeoutNs * 98 / 100;
     }
 
-    Manifest createManifest() {
+    Manifest createManifest(Boolean claimsAhead) {
         Duration takeoverTimeout = Duration.ofNanos(takeoverTimeoutNs);
         Duration startTimeout = Duration.ofMinutes(1);
         return new Manifest(
                 "simulated",
                 "1",
                 guarantee,
+                null,
+                claimsAhead,
                 List.of("."),
                 leaseScope == LeaseScope.WORKFLOW ? List.of() : List.of(Capability.PARALLEL_BRANCHES),
                 new Timings(

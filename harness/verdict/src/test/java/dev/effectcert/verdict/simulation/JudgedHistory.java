@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -57,11 +58,12 @@ record JudgedHistory(
     }
 
     /** Uses its own threads, because the judge's parallel streams would wait behind these tasks in the common pool. */
-    static List<JudgedHistory> judgeSeeds(long firstSeed, int count) {
+    static List<JudgedHistory> judgeSeeds(long firstSeed, int count, LongFunction<Simulation> simulator) {
         try (ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
             List<CompletableFuture<JudgedHistory>> futures = LongStream.range(firstSeed, firstSeed + count)
-                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> judgeSeed(seed), executor))
+                    .mapToObj(seed ->
+                            CompletableFuture.supplyAsync(() -> judgeSimulation(simulator.apply(seed)), executor))
                     .toList();
             return futures.stream().map(CompletableFuture::join).toList();
         }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
@@ -33,7 +34,9 @@ class LeaseSimulationTest {
     @BeforeAll
     static void judgeHistories() {
         histories = JudgedHistory.judgeSeeds(
-                Long.getLong("simulation.firstSeed", 1), Integer.getInteger("simulation.count", DEFAULT_COUNT));
+                Long.getLong("simulation.firstSeed", 1),
+                Integer.getInteger("simulation.count", DEFAULT_COUNT),
+                Simulation::runSimulation);
         System.out.println(new SummaryTable(histories).formatSummary());
         Long printedSeed = Long.getLong("simulation.print");
         if (printedSeed != null) {
@@ -43,7 +46,32 @@ class LeaseSimulationTest {
 
     @Test
     void shouldGiveNoWrongVerdict() {
-        List<JudgedHistory> wrong = histories.stream()
+        assertNoWrongVerdict(histories);
+    }
+
+    /** The first two once failed a permitted repeat, and the third passed a displaced owner that skipped its wait. */
+    @Test
+    void shouldGiveNoWrongVerdictOnRareSeeds() {
+        assertNoWrongVerdict(LongStream.of(18366, 86063, 93900)
+                .mapToObj(JudgedHistory::judgeSeed)
+                .toList());
+    }
+
+    /** Those closes are noise then, which the oracle lets excuse nothing. */
+    @Test
+    void shouldGiveNoWrongVerdictIfClaimsAheadIsDeclaredAndTheStoreClosesConnections() {
+        List<JudgedHistory> declared =
+                JudgedHistory.judgeSeeds(Long.getLong("simulation.firstSeed", 1), histories.size() / 2, seed -> {
+                    boolean claimsAhead =
+                            EngineDesign.drawDesign(new RandomSource(seed)).keepsLeaseInWait();
+                    return Simulation.runSimulation(seed, new Simulation.Options(false, claimsAhead, true));
+                });
+        System.out.println(new SummaryTable(declared).formatSummary());
+        assertNoWrongVerdict(declared);
+    }
+
+    private static void assertNoWrongVerdict(List<JudgedHistory> judgedHistories) {
+        List<JudgedHistory> wrong = judgedHistories.stream()
                 .filter(history -> !history.errors().isEmpty())
                 .toList();
         wrong.stream()
@@ -113,10 +141,10 @@ class LeaseSimulationTest {
         List<Outcome> outcomes = listOutcomesBesideAFault();
 
         assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(456);
-        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(203);
+        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(186);
         assertThat(histories.stream()
                         .filter(history -> history.isCorrectEngine() && history.getOutcome() != Outcome.PASS))
-                .hasSizeLessThanOrEqualTo(256);
+                .hasSizeLessThanOrEqualTo(260);
         assertThat(histories.stream()
                         .filter(history ->
                                 history.hasViolationWith(Exposure.NOISE) && history.getOutcome() == Outcome.FAIL)

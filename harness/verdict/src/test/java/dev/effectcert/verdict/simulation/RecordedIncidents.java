@@ -67,7 +67,7 @@ record RecordedIncidents(Context context) {
                     incidents.add(describeDelay(hold.sender(), hold.durationNs(), timeNs));
                 case dev.effectcert.evidence.event.HostEvent.ConnectionsReset reset ->
                     incidents.add(describeDelay(reset.sender(), reset.durationNs(), timeNs));
-                case dev.effectcert.evidence.event.HostEvent.ConnectionClosed close ->
+                case dev.effectcert.evidence.event.LinkEvent.ConnectionEnded close ->
                     incidents.add(describeDelay(close.sender(), 0, timeNs));
                 case dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused refusal
                 when refusal.step() == step -> incidents.add(describeDelay(refusal.sender(), 0, timeNs));

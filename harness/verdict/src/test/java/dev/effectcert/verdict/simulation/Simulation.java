@@ -25,6 +25,17 @@ import java.util.stream.IntStream;
 
 /** One run of a simulated engine under a simulated harness, which is a pure function of its seed. */
 final class Simulation {
+    /**
+     * What a run varies beside its seed, without changing what the engine does.
+     *
+     * @param isTwin whether the mutant runs under a {@link LossGuard}
+     * @param claimsAhead the manifest's declaration, or null
+     * @param storeClosesConnections whether the store, under no fault, ends the connections that the harness would reset
+     */
+    record Options(boolean isTwin, Boolean claimsAhead, boolean storeClosesConnections) {
+        static final Options DEFAULT = new Options(false, null, false);
+    }
+
     private static final long TIME_LIMIT_NS = 600_000 * MILLISECOND_NS;
 
     final Context context;
@@ -42,15 +53,18 @@ final class Simulation {
     private int nextDispatch;
     private int nextCanaryStep;
 
-    private Simulation(long seed, boolean isTwin) {
+    private Simulation(long seed, Options options) {
         var random = new RandomSource(seed);
         EngineDesign design = EngineDesign.drawDesign(random);
         // Beside a fault, the oracle cannot tell what the judge made of noise.
         hasOnlyNoise = random.drawBoolean(0.3);
         var log = new EvidenceLog(loop, random);
         evidence = new SimulatedEvidence(
-                seed, design.createManifest(), Workload.drawSchedule(random, design, !hasOnlyNoise), log);
-        var truth = new Truth(loop, design);
+                seed,
+                design.createManifest(options.claimsAhead()),
+                Workload.drawSchedule(random, design, !hasOnlyNoise),
+                log);
+        var truth = new Truth(loop, design, Boolean.TRUE.equals(options.claimsAhead()));
         context = new Context(
                 loop,
                 random,
@@ -58,7 +72,7 @@ final class Simulation {
                 evidence.getPlan(),
                 log,
                 truth,
-                new LossGuard(isTwin, loop, truth),
+                new LossGuard(options.isTwin(), loop, truth),
                 Workload.GROUPS.stream().map(_ -> new HoldQueue()).toList());
         server = new StoreServer(context);
         gateway = new Gateway(context);
@@ -66,7 +80,7 @@ final class Simulation {
                 .mapToObj(index -> new Host(context, index, server, gateway))
                 .toList();
         faults = new FaultInjector(context, hosts, server);
-        unplannedFaults = new UnplannedFaults(context, hosts, server, gateway);
+        unplannedFaults = new UnplannedFaults(context, hosts, server, gateway, options.storeClosesConnections());
         gateway.setAnchorListener(hit -> {
             if (hasOnlyNoise) {
                 unplannedFaults.disturbExecutor(hit.process().sender.host(), hit.step());
@@ -79,16 +93,16 @@ final class Simulation {
     }
 
     static Simulation runSimulation(long seed) {
-        return runSimulation(seed, /* isTwin= */ false);
+        return runSimulation(seed, Options.DEFAULT);
     }
 
     /** Runs the mutant of {@code seed} under a {@link LossGuard}. */
     static Simulation runTwin(long seed) {
-        return runSimulation(seed, /* isTwin= */ true);
+        return runSimulation(seed, new Options(true, null, false));
     }
 
-    private static Simulation runSimulation(long seed, boolean isTwin) {
-        var simulation = new Simulation(seed, isTwin);
+    static Simulation runSimulation(long seed, Options options) {
+        var simulation = new Simulation(seed, options);
         simulation.runPhases();
         return simulation;
     }

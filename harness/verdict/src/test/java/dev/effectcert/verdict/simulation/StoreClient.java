@@ -1,8 +1,13 @@
 package dev.effectcert.verdict.simulation;
 
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.plan.NodeId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -234,15 +239,24 @@ final class StoreClient {
         }
 
         @Override
-        public void resetConnection() {
-            if (isWaiting) {
-                context.runOnAgent(
-                        process.sender,
-                        () -> context.recordHostEvent(
-                                process.sender, new ConnectionClosed(process.sender, true, false)));
+        public boolean resetConnection(Initiator initiator) {
+            boolean wasWaiting = isWaiting;
+            if (wasWaiting) {
+                recordEvent(new ConnectionEnded(
+                        process.sender, NodeId.ofMember("store", 0), false, initiator, RequestState.PENDING, shape, 0));
             }
             reply = Optional.empty();
             sendReply();
+            return wasWaiting;
+        }
+
+        @Override
+        public void recordReset() {
+            recordEvent(new ConnectionsReset(process.sender, 1, 0));
+        }
+
+        private void recordEvent(Event event) {
+            context.runOnAgent(process.sender, () -> context.recordHostEvent(process.sender, event));
         }
 
         private void recordWaitPeriodically() {

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.simulation;
 
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +23,10 @@ final class StoreServer {
 
         void sendReply();
 
-        void resetConnection();
+        /** Returns whether the host was still waiting on the connection. */
+        boolean resetConnection(Initiator initiator);
+
+        void recordReset();
     }
 
     final StepTable table;
@@ -43,7 +47,7 @@ final class StoreServer {
             pendingRequests.add(request);
             continueRequest(request, () -> serveRequest(request));
         } else {
-            request.resetConnection();
+            request.resetConnection(Initiator.TARGET);
         }
     }
 
@@ -86,15 +90,19 @@ final class StoreServer {
     void crashServer() {
         isUp = false;
         IntStream.range(0, Workload.HOST_COUNT).forEach(context.guard()::noteDisconnection);
-        List.copyOf(pendingRequests).forEach(Request::resetConnection);
+        List.copyOf(pendingRequests).forEach(request -> request.resetConnection(Initiator.TARGET));
         pendingRequests.clear();
     }
 
-    void closeConnections(int host) {
+    void closeConnections(int host, Initiator initiator) {
+        boolean needsResetRecord = initiator == Initiator.HARNESS;
         for (Request request : List.copyOf(pendingRequests)) {
             if (request.getHost() == host) {
                 pendingRequests.remove(request);
-                request.resetConnection();
+                if (request.resetConnection(initiator) && needsResetRecord) {
+                    request.recordReset();
+                    needsResetRecord = false;
+                }
             }
         }
     }

@@ -26,6 +26,7 @@ final class Truth {
     private final Map<Integer, Long> submissionTimesNs = new HashMap<>();
     private final Map<Integer, Long> lastEventTimesNs = new HashMap<>();
     private final EngineDesign design;
+    private final boolean declaresClaimsAhead;
     private final Map<Integer, List<Grant>> grantsByStep = new HashMap<>();
     /** Whether a grant was lost. The first entry is final, so a loss after its successor began does not count. */
     private final Map<Grant, Boolean> losses = new HashMap<>();
@@ -41,7 +42,8 @@ final class Truth {
     private final Map<Integer, Long> firstAttemptTimesNs = new HashMap<>();
     private final Set<Integer> stepsAbandonedAfterLoss = new HashSet<>();
 
-    Truth(EventLoop loop, EngineDesign design) {
+    Truth(EventLoop loop, EngineDesign design, boolean declaresClaimsAhead) {
+        this.declaresClaimsAhead = declaresClaimsAhead;
         this.loop = loop;
         this.design = design;
     }
@@ -139,7 +141,7 @@ final class Truth {
 
     /** Returns the time before which no correct engine has run {@code step}, apart from its dependencies. */
     long getEarliestStartNs(int step) {
-        long dueNs = dueTimesNs.getOrDefault(step, Long.MAX_VALUE);
+        long dueNs = declaresClaimsAhead ? Long.MAX_VALUE : dueTimesNs.getOrDefault(step, Long.MAX_VALUE);
         // Without a record of its start, a wait bounds nothing.
         return Math.max(submissionTimesNs.get(step), dueNs == Long.MAX_VALUE ? 0 : dueNs - MAX_CLOCK_LEAD_NS);
     }

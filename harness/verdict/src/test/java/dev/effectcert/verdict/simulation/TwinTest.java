@@ -59,7 +59,8 @@ class TwinTest {
     /** Between them, these seeds have an exit, a stop, a pause, a held message, a slow store, a reset, an outage and a failed attempt. */
     @Test
     void shouldHaveATwinForAPassingViolationOfEachGuardedMutation() {
-        assertThat(LongStream.of(12, 123, 138, 383, 570, 782, 884, 1922, 1984, 3442, 3715, 6469, 8100, 9406, 9432, 9688)
+        assertThat(LongStream.of(
+                                12, 123, 138, 383, 570, 782, 1922, 1984, 2029, 3442, 3715, 6469, 8100, 9406, 9432, 9688)
                         .mapToObj(TwinPair::judgePair))
                 .allMatch(pair -> pair.hasHiddenViolation() && pair.mutant().getOutcome() == Outcome.PASS)
                 .map(pair -> pair.mutant().design().mutation())
@@ -69,16 +70,31 @@ class TwinTest {
     /** In turn, the twin prefetches the step, assigns it to a host that is then lost, and, in two cases, claims it ahead. */
     @ParameterizedTest
     @CsvSource({
-        "181184, WAIT_ENDS_TWICE, PASS",
+        "181184, WAIT_ENDS_TWICE, BLOCKED",
         "203, ABANDONMENT_WITHOUT_CAUSE, PASS",
         "195104, WAIT_ENDS_TWICE, BLOCKED",
         "420, UNFENCED_WAIT, BLOCKED"
     })
-    void shouldHaveATwinForEachKnownIssue(long seed, Mutation mutation, Outcome expected) {
+    void shouldHaveATwinForEachLimit(long seed, Mutation mutation, Outcome expected) {
         TwinPair pair = TwinPair.judgePair(seed);
 
         assertThat(pair.mutant().design().mutation()).isEqualTo(mutation);
         assertThat(pair.hasHiddenViolation()).isTrue();
         assertThat(pair.mutant().getOutcome()).isEqualTo(expected);
+    }
+
+    /** Equal records get different verdicts once the manifest says which engine left them. */
+    @ParameterizedTest
+    @CsvSource({
+        "181184, true, PASS",
+        "181184, false, BLOCKED",
+        "195104, true, BLOCKED",
+        "195104, false, FAIL",
+        "420, true, PASS",
+        "420, false, BLOCKED"
+    })
+    void shouldSeparateTwinsByClaimsAhead(long seed, boolean claimsAhead, Outcome expected) {
+        Simulation simulation = Simulation.runSimulation(seed, new Simulation.Options(false, claimsAhead, false));
+        assertThat(JudgedHistory.judgeSimulation(simulation).getOutcome()).isEqualTo(expected);
     }
 }

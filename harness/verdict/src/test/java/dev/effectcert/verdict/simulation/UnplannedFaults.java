@@ -2,6 +2,7 @@ package dev.effectcert.verdict.simulation;
 
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import dev.effectcert.verdict.timeline.TimeRange;
@@ -38,13 +39,16 @@ final class UnplannedFaults {
     private final List<Host> hosts;
     private final StoreServer server;
     private final Gateway gateway;
+    private final boolean storeClosesConnections;
     private final Set<Kind> appliedKinds = EnumSet.noneOf(Kind.class);
     private final Set<Integer> disturbedSteps = new HashSet<>();
     private final Map<Integer, TimeRange> lastStallsByAgent = new HashMap<>();
     private final Set<Integer> stalledAgents = new HashSet<>();
     private long endNs;
 
-    UnplannedFaults(Context context, List<Host> hosts, StoreServer server, Gateway gateway) {
+    UnplannedFaults(
+            Context context, List<Host> hosts, StoreServer server, Gateway gateway, boolean storeClosesConnections) {
+        this.storeClosesConnections = storeClosesConnections;
         this.context = context;
         this.hosts = hosts;
         this.server = server;
@@ -143,7 +147,11 @@ final class UnplannedFaults {
             }
             case CLOSED_CONNECTIONS -> {
                 server.delayRequests(durationNs, request -> request.getHost() == index);
-                context.loop().scheduleAction(durationNs / 10, () -> server.closeConnections(index));
+                context.loop()
+                        .scheduleAction(
+                                durationNs / 10,
+                                () -> server.closeConnections(
+                                        index, storeClosesConnections ? Initiator.TARGET : Initiator.HARNESS));
             }
             case HOST_EXIT -> {
                 host.isReserved = true;
@@ -156,7 +164,7 @@ final class UnplannedFaults {
 
     /** A delay is a fault once it outlasts a declared timeout. Delays add up, so {@link Gateway} and {@link StoreClient} decide that. */
     private void addIncident(Kind kind, int host, long durationNs) {
-        boolean isFault = FAULT_KINDS.contains(kind);
+        boolean isFault = FAULT_KINDS.contains(kind) && !(kind == Kind.CLOSED_CONNECTIONS && storeClosesConnections);
         int target = switch (kind) {
             case SLOW_STORE_FOR_HOST, SLOW_REPLIES_FOR_HOST, HOST_STALL, HOST_EXIT, CLOSED_CONNECTIONS -> host;
             case SLOW_STORE, SLOW_HEARTBEATS, SLOW_WITNESS, AGENT_STALL, LAB_STALLS, SERVICE_EXIT ->

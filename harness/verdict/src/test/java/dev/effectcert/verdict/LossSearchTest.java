@@ -1,7 +1,6 @@
 package dev.effectcert.verdict;
 
 import static dev.effectcert.plan.Fault.Kind.CRASH;
-import static dev.effectcert.plan.Fault.Kind.LOST_REPLY;
 import static dev.effectcert.plan.Fault.Kind.PAUSE;
 import static dev.effectcert.plan.Partition.Target.WITNESS;
 import static dev.effectcert.verdict.History.A;
@@ -32,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** How losses are matched to repeats: each once, in order, and only until the step is settled. */
-class LossMatcherTest {
+class LossSearchTest {
     @Test
     void shouldNeedALossOfEachExecutionButTheLast() {
         var script = scriptRepeat(2100).injectFault(CRASH, A, 20, 9000).sendEffect(C, "third", 4200);
@@ -44,7 +43,7 @@ class LossMatcherTest {
     @CsvSource({"500, AVOIDABLE_REPEAT", "2100, UNDETERMINED_REPEAT"})
     void shouldNotProveALossOfAnExecutorThatThenStayedIdle(long lateMs, Reason expected) {
         scriptStep()
-                .injectFault(LOST_REPLY, C, 1, 5)
+                .crashServices(1, 5)
                 .sendEffect(A, "first", 10)
                 .injectFault(CRASH, A, 20, 9000)
                 .sendEffect(B, "second", 2090)

@@ -1,0 +1,51 @@
+package dev.effectcert.report.text;
+
+import dev.effectcert.evidence.event.LinkEvent;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
+import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.report.text.StepEvent.Kind;
+
+/** Describes what the proxy saw of a host's connections. */
+final class LinkDescriber {
+    private LinkDescriber() {}
+
+    static EventText describeLink(LinkEvent event) {
+        return switch (event) {
+            case ConnectionEnded end -> new EventText(end.sender(), Kind.FAULT, "closed", describeEnd(end));
+            case ConnectionReopened reopening ->
+                new EventText(
+                        reopening.sender(),
+                        Kind.DETAIL,
+                        "reopened",
+                        "replaced a reset connection to " + formatNode(reopening.target()));
+            case MessageHoldStarted hold ->
+                new EventText(
+                        hold.sender(),
+                        Kind.DETAIL,
+                        "hold",
+                        "the harness began to hold its message " + Formats.quoteText(hold.shape()));
+        };
+    }
+
+    private static String describeEnd(ConnectionEnded end) {
+        String target = formatNode(end.target());
+        String action = switch (end.initiator()) {
+            case HOST -> "closed its connection to " + target;
+            case TARGET -> target + " ended its connection";
+            case ANNOUNCEMENT -> target + " announced the end of its connection";
+            case HARNESS -> "the harness reset its connection to " + target;
+        };
+        return action
+                + switch (end.requestState()) {
+                    case IDLE -> ", which was idle";
+                    case PENDING -> ", and a request failed";
+                    case UNKNOWN -> ", whose last data had no reply";
+                };
+    }
+
+    private static String formatNode(NodeId node) {
+        return node.namesHost() ? "host " + node.index() : "service " + node.service();
+    }
+}

@@ -1,0 +1,26 @@
+package dev.effectcert.verdict.model;
+
+import dev.effectcert.verdict.timeline.Recorded;
+import java.util.List;
+
+/**
+ * What one execution was seen to do.
+ *
+ * @param start its first record or, if it left none, the record that shows the step abandoned
+ * @param gateOpeningNs it was still in the step's body at this time
+ * @param attemptTimesNs ascending; empty for an abandoned step
+ * @param hasConcurrentSlowAck whether its host was waiting for a slow ack in the second of the last attempt
+ * @param followsUnsentExecution whether another execution entered the gate earlier, and sent nothing
+ */
+record Activity(
+        Recorded<?> start,
+        long startNs,
+        long gateOpeningNs,
+        List<Long> attemptTimesNs,
+        boolean hasConcurrentSlowAck,
+        boolean followsUnsentExecution) {
+
+    boolean hasAttempts() {
+        return !attemptTimesNs.isEmpty();
+    }
+}

@@ -1,0 +1,41 @@
+package dev.effectcert.verdict.model;
+
+import dev.effectcert.verdict.facts.Fact;
+import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.List;
+
+/**
+ * What the evidence shows of the claim that led to one execution.
+ *
+ * @param earliestNs the executor cannot have had the step before this
+ * @param dueNs when the step's signal, timer or tick was due, or minus infinity
+ * @param dueBoundNs as {@code dueNs}, but minus infinity if the engine may claim ahead
+ * @param isNamed whether the executor's links are known to have carried the workflow's id before the execution began
+ * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
+ *     id; otherwise infinity
+ * @param dependencyNs when the executor itself first sent a step on which this one depends, or minus infinity
+ * @param heldMessages all that an experiment held of the executor; empty if the executor had run the step before, since
+ *     they can be that execution's
+ * @param longPolls those of the executor from {@code earliestNs} to its start, and the periods in which a grant can
+ *     have been on its way to the executor without a request
+ */
+record Claim(
+        long earliestNs,
+        long dueNs,
+        long dueBoundNs,
+        boolean isNamed,
+        long workflowLeaseNs,
+        long dependencyNs,
+        List<Fact> heldMessages,
+        List<Fact> longPolls) {
+
+    /** Returns whether the executor was the first to send the previous step. */
+    boolean continuesWorkflow() {
+        return -TimeRange.INFINITY_NS < dependencyNs && dependencyNs <= earliestNs;
+    }
+
+    /** Returns whether the store could grant a step at {@code timeNs} without any further request of the executor. */
+    boolean isPolling(long timeNs) {
+        return longPolls.stream().anyMatch(poll -> poll.period().containsTime(timeNs));
+    }
+}

@@ -1,0 +1,38 @@
+package dev.effectcert.verdict.model;
+
+import dev.effectcert.verdict.facts.Fact;
+import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.stream.Stream;
+
+/**
+ * An owner keeps its step for as long as its connection lives.
+ *
+ * @param sessionNs for how long an owner is unreachable before that connection is ended, or infinity
+ * @param holdNs the unit of the staged holds, which stands in for an undeclared {@code sessionNs} in a doubt
+ */
+record ConnectionModel(long sessionNs, long holdNs) implements OwnershipModel {
+    @Override
+    public Stream<Loss> streamExpiries(Handover handover) {
+        return new ExpiryRule(Rule.SESSION_EXPIRY, sessionNs).streamLosses(handover);
+    }
+
+    @Override
+    public long getRenewalTimeoutNs() {
+        return sessionNs < TimeRange.INFINITY_NS ? sessionNs : holdNs;
+    }
+
+    @Override
+    public long getReservationNs() {
+        return 0;
+    }
+
+    @Override
+    public boolean losesClaimWithConnection() {
+        return true;
+    }
+
+    @Override
+    public long findRerunNs(Handover handover, Fact cause) {
+        return cause.getStartNs();
+    }
+}

@@ -1,0 +1,67 @@
+package dev.effectcert.verdict.model;
+
+import dev.effectcert.verdict.facts.Fact;
+import dev.effectcert.verdict.facts.Fact.Kind;
+import dev.effectcert.verdict.facts.Tolerances;
+import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.stream.Stream;
+
+/** One hold kept the executor from renewing its lease or session for all of {@code timeoutNs}, or until its successor began. */
+record ExpiryRule(Rule rule, long timeoutNs) {
+    Stream<Loss> streamLosses(Handover handover) {
+        return timeoutNs == TimeRange.INFINITY_NS
+                ? Stream.empty()
+                : Stream.concat(streamOwnExpiries(handover), streamEarlierExpiries(handover));
+    }
+
+    private Stream<Loss> streamOwnExpiries(Handover handover) {
+        return handover.owner()
+                .streamHolds()
+                .filter(hold -> hold.getEndNs() >= Math.min(hold.getStartNs() + timeoutNs, handover.deadlineNs()))
+                .filter(hold -> handover.claimNs() < hold.getEndNs())
+                .map(hold -> createExpiry(handover, hold))
+                .filter(loss -> loss.timeNs() <= loss.cause().getEndNs());
+    }
+
+    /** The writes of a workflow's owner succeed until another host notices the expiry, so it can lose a later step. */
+    private Stream<Loss> streamEarlierExpiries(Handover handover) {
+        Ownership owner = handover.owner();
+        return Stream.concat(owner.streamHolds(), owner.streamFacts(Kind.SERVICE_OUTAGE))
+                .filter(hold -> handover.continuesWorkflow() && hold.period().getLengthNs() >= timeoutNs)
+                .filter(hold -> owner.claim().workflowLeaseNs() < hold.getStartNs() + timeoutNs)
+                .filter(hold -> hold.getStartNs() + timeoutNs <= handover.claimNs())
+                .filter(hold -> handover.deadlineNs() <= hold.getEndNs() + timeoutNs)
+                // An owner that waits for a signal or a timer has time to renew its lease, or to learn that it has
+                // none.
+                .filter(hold -> owner.claim().dueBoundNs() <= hold.getEndNs())
+                .map(hold -> handover.createLoss(
+                        getAgedType(), isCutOffInWait(owner, hold) ? hold.getEndNs() : handover.claimNs(), hold));
+    }
+
+    /** A lease that covers the host or the workflow ages from the start of a hold, even before the claim, and ends once. */
+    private Loss.Type getAgedType() {
+        return Loss.Type.createSingleUse(rule);
+    }
+
+    /** The completion of the previous step proves no claim of a step that is not yet due. */
+    private static boolean isCutOffInWait(Ownership owner, Fact hold) {
+        return hold.kind().cutsOffHost() && hold.getStartNs() < owner.claim().dueBoundNs();
+    }
+
+    private Loss createExpiry(Handover handover, Fact hold) {
+        Ownership owner = handover.owner();
+        // A host that is cut off gets a new step only when the fault ends.
+        boolean blocksClaim = hold.kind().cutsOffHost()
+                && (!handover.continuesWorkflow() || isCutOffInWait(owner, hold))
+                && hold.getStartNs() < owner.getStartNs();
+        long ownClaimNs = Math.max(owner.claim().dependencyNs(), blocksClaim ? hold.getEndNs() : handover.claimNs());
+        // An earlier hold or outage can have postponed the last renewal by its own length.
+        long postponementNs = new TimeRange(
+                        hold.getStartNs() - Tolerances.getRenewalIntervalNs(timeoutNs), hold.getStartNs())
+                .measureOverlapNs(Fact.mergePeriods(owner.streamStoreDelays()));
+        long agedExpiryNs = Math.max(hold.getStartNs() + timeoutNs - postponementNs, ownClaimNs);
+        return agedExpiryNs < handover.claimNs() + timeoutNs
+                ? handover.createLoss(getAgedType(), agedExpiryNs, hold)
+                : handover.createLoss(Loss.Type.createRecurring(rule), handover.findExpiryNs(hold, timeoutNs), hold);
+    }
+}

@@ -1,0 +1,35 @@
+package dev.effectcert.verdict.model;
+
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A key of the manifest whose omission is judged as its strictest value, but never fails an engine. */
+public enum Setting {
+    CLOCK_SKEW_TOLERANCE("timings.clockSkewTolerance"),
+    SESSION_TIMEOUT("timings.sessionTimeout"),
+    CLAIMS_AHEAD("claimsAhead: true");
+
+    private final String declaration;
+
+    Setting(String declaration) {
+        this.declaration = declaration;
+    }
+
+    /** Lists the settings that {@code manifest} could declare, and omits. */
+    public static List<Setting> listOmitted(Manifest manifest) {
+        return Stream.of(values())
+                .filter(setting -> switch (setting) {
+                    case CLOCK_SKEW_TOLERANCE -> manifest.timings().clockSkewTolerance() == null;
+                    case SESSION_TIMEOUT ->
+                        manifest.hasConnectionOwnership() && manifest.timings().sessionTimeout() == null;
+                    case CLAIMS_AHEAD -> manifest.claimsAhead() == null;
+                })
+                .toList();
+    }
+
+    /** Returns what a manifest must gain, as written there. */
+    public String getDeclaration() {
+        return declaration;
+    }
+}
