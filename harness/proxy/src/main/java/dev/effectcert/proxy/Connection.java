@@ -1,5 +1,6 @@
 package dev.effectcert.proxy;
 
+import dev.effectcert.proxy.ConnectionEnd.Cause;
 import dev.effectcert.proxy.ConnectionObserver.CloseCause;
 import dev.effectcert.proxy.framing.Framer;
 import dev.effectcert.proxy.framing.MessageSplitter;
@@ -34,6 +35,7 @@ final class Connection {
     private final Pipe replies = new Pipe(new Direction(/* fromClient= */ false));
     private int openPipeCount = 2;
     private boolean isOpen = true;
+    private boolean hasDroppedMessage;
     /** Whether nothing but the server's end of file, without an error, has begun to close the connection. */
     private boolean isOnlyServerFinished;
 
@@ -61,7 +63,7 @@ final class Connection {
 
     /** Resets the client's connection, because the server cannot be reached. */
     void refuseClient() {
-        reportClose(CloseCause.REFUSED);
+        reportClose(CloseCause.REFUSED, Cause.REFUSED);
         framer.endRequests();
         requests.resetSource();
         policy.onClosed(this);
@@ -69,12 +71,18 @@ final class Connection {
 
     /** Discards all held data and resets both ends, as a fault. */
     void resetSockets() {
-        reportClose(CloseCause.FAULT);
+        reportClose(CloseCause.FAULT, Cause.FAULT);
         requests.discardData();
         replies.discardData();
         requests.resetSource();
         replies.resetSource();
         flushUnlessHeld();
+    }
+
+    /** Notes that a fault has discarded a message, and will reset the connection for it. */
+    void noteDroppedMessage() {
+        hasDroppedMessage = true;
+        observer.onMessageDropped();
     }
 
     /** Returns false once either end has begun to close. */
@@ -105,11 +113,15 @@ final class Connection {
         replies.flushUnlessHeld();
     }
 
-    private void reportClose(CloseCause cause) {
+    private void reportClose(CloseCause oldCause, Cause cause) {
         isOnlyServerFinished = false;
         if (isOpen) {
             isOpen = false;
-            observer.onClosed(cause);
+            boolean hasLostMessage = hasDroppedMessage
+                    || (cause != Cause.SERVER && replies.hasWaitingData())
+                    || (cause != Cause.CLIENT && requests.hasWaitingData());
+            observer.onEnded(new ConnectionEnd(cause, framer.getCloseNotice(), framer.isFramed(), hasLostMessage));
+            observer.onClosed(oldCause);
         }
     }
 
@@ -152,7 +164,7 @@ final class Connection {
             CloseCause cause = findCloseCause();
             boolean isError = isClosed || (cause == CloseCause.SERVER && framer.isCloseRequestedByServer());
             boolean isFirstEnd = isOpen;
-            reportClose(cause);
+            reportClose(cause, fromClient ? Cause.CLIENT : Cause.SERVER);
             isOnlyServerFinished = isFirstEnd && !fromClient && !isError;
             // A client that has only shut down its output may still wait for a reply.
             if (isClosed || !fromClient) {

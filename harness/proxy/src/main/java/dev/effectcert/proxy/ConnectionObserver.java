@@ -41,4 +41,7 @@ public interface ConnectionObserver extends RequestListener {
 
     /** Called at most once, before the pending requests end. It is not called when the proxy closes. */
     default void onClosed(CloseCause cause) {}
+
+    /** Called at most once, before the pending requests end. It is not called when the proxy closes. */
+    default void onEnded(ConnectionEnd end) {}
 }

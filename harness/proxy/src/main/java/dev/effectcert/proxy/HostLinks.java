@@ -158,11 +158,10 @@ public final class HostLinks {
 
     Connection addConnection(SocketChannel client, LinkKind kind, LinkTarget target) {
         ConnectionObserver connectionObserver = observer.observeConnection(kind, target);
-        MessageSplitter splitter =
-                intercepted == null || kind == LinkKind.INCOMING_PEER ? null : new MessageSplitter(redactor);
+        MessageSplitter splitter = intercepted == null || kind.isIncoming() ? null : new MessageSplitter(redactor);
         Connection connection = new Connection(
                 new LinkPolicy(kind),
-                kind == LinkKind.INCOMING_PEER
+                kind.isIncoming()
                         ? Framer.NONE
                         : new DetectingFramer(redactor.wrapListener(connectionObserver), splitter),
                 connectionObserver);
@@ -186,7 +185,7 @@ public final class HostLinks {
     }
 
     private void scheduleReset(Connection connection, LostReply armed) {
-        connection.getObserver().onMessageDropped();
+        connection.noteDroppedMessage();
         connectionsToReset.add(connection);
         var _ = eventLoop.schedule(
                 () -> finishLostReply(armed), armed.duration().toNanos(), TimeUnit.NANOSECONDS);
@@ -207,7 +206,7 @@ public final class HostLinks {
 
         LinkPolicy(LinkKind kind) {
             this.kind = kind;
-            carriesClaims = hasClaimLink ? kind == LinkKind.CLAIM : kind != LinkKind.INCOMING_PEER;
+            carriesClaims = hasClaimLink ? kind == LinkKind.CLAIM : !kind.isIncoming();
         }
 
         @Override

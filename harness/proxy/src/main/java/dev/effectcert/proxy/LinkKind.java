@@ -5,14 +5,20 @@ public enum LinkKind {
     SERVICE,
     CLAIM,
     OUTGOING_PEER,
-    /** The only kind on which the host is the server. */
-    INCOMING_PEER;
+    INCOMING_PEER,
+    /** A member of a service has dialed the host. */
+    INCOMING_SERVICE;
+
+    /** Returns whether the host is the server. */
+    public boolean isIncoming() {
+        return this == INCOMING_PEER || this == INCOMING_SERVICE;
+    }
 
     Flow getFlow(boolean fromClient) {
+        boolean fromHost = fromClient != isIncoming();
         return switch (this) {
-            case SERVICE, CLAIM -> fromClient ? Flow.TO_SERVICES : Flow.FROM_SERVICES;
-            case OUTGOING_PEER -> fromClient ? Flow.TO_PEERS : Flow.FROM_PEERS;
-            case INCOMING_PEER -> fromClient ? Flow.FROM_PEERS : Flow.TO_PEERS;
+            case SERVICE, CLAIM, INCOMING_SERVICE -> fromHost ? Flow.TO_SERVICES : Flow.FROM_SERVICES;
+            case OUTGOING_PEER, INCOMING_PEER -> fromHost ? Flow.TO_PEERS : Flow.FROM_PEERS;
         };
     }
 }

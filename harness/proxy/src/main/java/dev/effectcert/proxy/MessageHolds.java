@@ -63,7 +63,7 @@ final class MessageHolds implements Interception {
     Origin createOrigin(int host, LinkTarget target) {
         return new Origin(
                 host,
-                target instanceof LinkTarget.Service(String name) ? name : Message.PEER_TARGET,
+                target instanceof LinkTarget.Service(String name, int _) ? name : Message.PEER_TARGET,
                 target instanceof LinkTarget.Host(int peer) ? OptionalInt.of(peer) : OptionalInt.empty(),
                 ++connectionCount);
     }

@@ -61,7 +61,7 @@ final class MessageQueue {
             Entry entry = new Entry(segment);
             if (segment.label() != null && !applyDecision(entry, segment.label())) {
                 writeOutput();
-                connection.getObserver().onMessageDropped();
+                connection.noteDroppedMessage();
                 connection.resetSockets();
                 return;
             }

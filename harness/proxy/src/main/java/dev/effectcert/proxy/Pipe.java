@@ -145,6 +145,10 @@ final class Pipe {
         return queue == null ? 0 : queue.getWaitingBytes();
     }
 
+    boolean hasWaitingData() {
+        return heldData != null || countQueuedBytes() > 0;
+    }
+
     /** Discards the held data and all that is read later. */
     void discardData() {
         discardsData = true;

@@ -46,7 +46,7 @@ public final class TunnelServer {
 
     static String formatPath(String runId, LinkTarget target) {
         return switch (target) {
-            case LinkTarget.Service(String name) -> PATH_PREFIX + runId + "/services/" + name;
+            case LinkTarget.Service(String name, int _) -> PATH_PREFIX + runId + "/services/" + name;
             case LinkTarget.Host(int host) -> PATH_PREFIX + runId + "/hosts/" + host;
         };
     }

@@ -26,7 +26,7 @@ class FramingBenchmark {
                     "ns/exchange: bursts %d, PostgreSQL %d, RESP %d, HTTP/1.1 %d, HTTP/1.1 on new connections %d%n",
                     measureExchange("x".repeat(64), "x".repeat(64), "x".repeat(64), EXCHANGE_COUNT),
                     measureExchange(
-                            "\0\0\0\10\0\3\0\0",
+                            "\0\0\0\20\0\3\0\0user\0u\0\0",
                             "B\0\0\0\11\0S_1\0E\0\0\0\4S\0\0\0\4",
                             "2\0\0\0\4C\0\0\0\4Z\0\0\0\5I",
                             EXCHANGE_COUNT),

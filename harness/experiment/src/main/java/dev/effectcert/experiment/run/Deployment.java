@@ -116,7 +116,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     @Override
     public @Nullable Route findRoute(LinkTarget target) {
         Optional<? extends Supervisor> process = switch (target) {
-            case LinkTarget.Service(String name) ->
+            case LinkTarget.Service(String name, int _) ->
                 services.stream()
                         .filter(service -> service.getName().equals(name))
                         .findFirst();

@@ -39,6 +39,7 @@ final class AmqpFramer implements Framer {
     /** The protocol header, which precedes the client's frames, has the length of a frame without a payload. */
     private boolean isInProtocolHeader = true;
 
+    private CloseNotice closeNotice = CloseNotice.NONE;
     private boolean isCloseAnnounced;
     private boolean isCloseRequestedByServer;
 
@@ -55,6 +56,11 @@ final class AmqpFramer implements Framer {
     @Override
     public boolean isCloseRequestedByServer() {
         return isCloseRequestedByServer;
+    }
+
+    @Override
+    public CloseNotice getCloseNotice() {
+        return closeNotice;
     }
 
     @Override
@@ -122,6 +128,9 @@ final class AmqpFramer implements Framer {
                 boolean isClose = !isInProtocolHeader && type == METHOD_FRAME && body.readInt() == CONNECTION_CLOSE;
                 isCloseAnnounced |= isClose && fromClient;
                 isCloseRequestedByServer |= isClose && !fromClient;
+                if (isClose) {
+                    readClose(fromClient);
+                }
                 isInProtocolHeader = false;
                 endControl();
             } else if (type == METHOD_FRAME) {
@@ -241,6 +250,13 @@ final class AmqpFramer implements Framer {
                 splitter.endPush(getUnreadBytes(), Protocol.AMQP, shape);
             }
         }
+    }
+
+    /** A broker closes a connection only for an error or a shutdown, and answers no call after either side's close. */
+    private void readClose(boolean fromClient) {
+        CloseNotice error = pending.getOldest() == null ? CloseNotice.ERROR : CloseNotice.ERROR_REPLY;
+        closeNotice = closeNotice.combineWith(fromClient ? CloseNotice.BY_CLIENT : error);
+        pending.endAllRequests();
     }
 
     private void closeChannel(int channelId, Channel channel) {

@@ -28,6 +28,11 @@ final class BurstFramer implements Framer {
     }
 
     @Override
+    public boolean isFramed() {
+        return false;
+    }
+
+    @Override
     public boolean readClientData(ByteBuf data) {
         Request request = pending.getOldest();
         if (request == null) {

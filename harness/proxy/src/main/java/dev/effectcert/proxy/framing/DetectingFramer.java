@@ -3,6 +3,7 @@ package dev.effectcert.proxy.framing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +25,16 @@ public final class DetectingFramer implements Framer {
     private static final int MIN_MONGO_HANDSHAKE_BYTES = 32;
     private static final int POSTGRES_MAJOR_VERSION = 3;
     private static final int MAX_HANDSHAKE_BYTES = 10_000;
-    /** The major version in the requests for TLS and GSSAPI encryption, which precede the start-up. */
-    private static final int POSTGRES_NEGOTIATION_VERSION = 1234;
+    /** The codes of the requests for TLS and GSSAPI encryption, which precede the start-up. */
+    private static final Set<Integer> POSTGRES_NEGOTIATION_CODES = Set.of(1234 << 16 | 5679, 1234 << 16 | 5680);
+
+    private static final int POSTGRES_CANCEL_CODE = 1234 << 16 | 5678;
 
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
     private Framer framer;
     private boolean isNegotiatingEncryption;
+    private boolean isRefused;
     /** Null once the protocol is known. */
     private @Nullable EarlyData earlyData = new EarlyData(Unpooled.buffer(0), Unpooled.buffer(0));
 
@@ -65,6 +69,7 @@ public final class DetectingFramer implements Framer {
         appendData(/* fromClient= */ false, data);
         if (earlyData != null) {
             earlyData.fromServer().writeBytes(data, data.readerIndex(), data.readableBytes());
+            isRefused |= FatalErrors.matchesGreeting(earlyData.fromServer());
             if (earlyData.fromServer().readableBytes() > MAX_EARLY_SERVER_BYTES) {
                 earlyData = null;
                 framer = new BurstFramer(pending, splitter);
@@ -87,6 +92,16 @@ public final class DetectingFramer implements Framer {
     @Override
     public boolean isCloseRequestedByServer() {
         return framer.isCloseRequestedByServer();
+    }
+
+    @Override
+    public boolean isFramed() {
+        return framer.isFramed();
+    }
+
+    @Override
+    public CloseNotice getCloseNotice() {
+        return isRefused ? CloseNotice.ERROR_REPLY : framer.getCloseNotice();
     }
 
     @Override
@@ -113,7 +128,7 @@ public final class DetectingFramer implements Framer {
             return;
         }
         if (signature.getInt(0) == SIGNATURE_BYTES
-                && signature.getShort(Integer.BYTES) == POSTGRES_NEGOTIATION_VERSION) {
+                && POSTGRES_NEGOTIATION_CODES.contains(signature.getInt(Integer.BYTES))) {
             signature.clear();
             isNegotiatingEncryption = true;
             if (splitter != null) {
@@ -157,6 +172,10 @@ public final class DetectingFramer implements Framer {
         if (signature.getIntLE(0) >= MIN_MONGO_HANDSHAKE_BYTES && signature.getIntLE(0) <= MAX_HANDSHAKE_BYTES) {
             return MongoFramer::new;
         }
+        if (signature.getInt(Integer.BYTES) == POSTGRES_CANCEL_CODE) {
+            return (_, splitter) -> new CancelRequestFramer(splitter);
+        }
+        // Kafka's Metadata request has this signature too, so the framer checks the parameters that follow it.
         boolean isPostgres = signature.getUnsignedInt(0) <= MAX_HANDSHAKE_BYTES
                 && signature.getShort(Integer.BYTES) == POSTGRES_MAJOR_VERSION;
         return isPostgres ? PostgresFramer::new : BurstFramer::new;

@@ -34,6 +34,15 @@ public interface Framer {
         return false;
     }
 
+    default CloseNotice getCloseNotice() {
+        return CloseNotice.NONE;
+    }
+
+    /** Returns whether the protocol tells replies from errors and from messages that were sent unasked. */
+    default boolean isFramed() {
+        return true;
+    }
+
     /** Ends the pending requests, because no reply can arrive any more. */
     default void endRequests() {}
 }

@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,10 @@ final class Http1Framer implements Framer {
     /** AWS's JSON protocols, such as those of SQS and DynamoDB, name the operation only in this header. */
     private static final String OPERATION_HEADER = "X-Amz-Target";
 
+    /** Any other client error is an answer, such as that to a lost claim. */
+    private static final Set<HttpResponseStatus> UNSERVED_STATUSES =
+            Set.of(HttpResponseStatus.REQUEST_TIMEOUT, HttpResponseStatus.TOO_MANY_REQUESTS);
+
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
     /** The calls whose final response has not ended. */
@@ -45,6 +50,7 @@ final class Http1Framer implements Framer {
     private final EmbeddedDecoder requests = new EmbeddedDecoder(new RequestDecoder());
     private final EmbeddedDecoder responses = new EmbeddedDecoder(new ResponseDecoder());
     private @Nullable Framer webSocket;
+    private CloseNotice closeNotice = CloseNotice.NONE;
     private boolean isCloseAnnounced;
     private boolean isCloseRequestedByServer;
 
@@ -67,6 +73,16 @@ final class Http1Framer implements Framer {
     @Override
     public boolean isCloseRequestedByServer() {
         return isCloseRequestedByServer;
+    }
+
+    @Override
+    public boolean isFramed() {
+        return webSocket == null;
+    }
+
+    @Override
+    public CloseNotice getCloseNotice() {
+        return webSocket == null ? closeNotice : webSocket.getCloseNotice();
     }
 
     @Override
@@ -162,6 +178,7 @@ final class Http1Framer implements Framer {
                     || !HttpUtil.isKeepAlive(calls.getFirst().head());
             isCloseRequestedByServer =
                     isCloseAnnounced && HttpUtil.isKeepAlive(calls.getFirst().head());
+            closeNotice = findCloseNotice(response);
             isStream = false;
             if (HttpUtil.isContentLengthSet(response) || isContentAlwaysEmpty(response)) {
                 return;
@@ -177,6 +194,22 @@ final class Http1Framer implements Framer {
             if (isStream && splitter != null) {
                 splitter.endReply(unreadBytes, request.getExchange(), Outcome.UNKNOWN);
             }
+        }
+
+        private CloseNotice findCloseNotice(HttpResponse response) {
+            boolean isRequested = !HttpUtil.isKeepAlive(calls.getFirst().head());
+            boolean hasKnownEnd = HttpUtil.isContentLengthSet(response)
+                    || HttpUtil.isTransferEncodingChunked(response)
+                    || isContentAlwaysEmpty(response);
+            if (!isRequested && hasKnownEnd && HttpUtil.isKeepAlive(response)) {
+                return CloseNotice.NONE;
+            }
+            if (response.status().codeClass() == HttpStatusClass.SERVER_ERROR
+                    || UNSERVED_STATUSES.contains(response.status())) {
+                return CloseNotice.ERROR_REPLY;
+            }
+            // The server decides when a body without a known end ends.
+            return isRequested && hasKnownEnd ? CloseNotice.BY_CLIENT : CloseNotice.BY_SERVER;
         }
 
         private void endInterimResponse(HttpResponse response, ByteBuf input) {

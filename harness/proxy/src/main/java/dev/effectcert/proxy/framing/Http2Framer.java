@@ -25,6 +25,8 @@ final class Http2Framer implements Framer {
     private final Frames serverFrames;
     private int remainingPrefaceBytes = PREFACE_BYTES;
     private int lastStreamId;
+    private boolean hasServerGoAway;
+    private CloseNotice closeNotice = CloseNotice.NONE;
     private boolean isCloseAnnounced;
     private boolean isCloseRequestedByServer;
 
@@ -51,6 +53,11 @@ final class Http2Framer implements Framer {
     }
 
     @Override
+    public CloseNotice getCloseNotice() {
+        return closeNotice;
+    }
+
+    @Override
     public boolean isCloseAnnounced() {
         return isCloseAnnounced;
     }
@@ -60,9 +67,13 @@ final class Http2Framer implements Framer {
         return serverFrames.containsMessage(data);
     }
 
-    private void closeStream(int streamId) {
+    private void closeStream(int streamId, boolean fromClient) {
         Stream stream = streamsById.remove(streamId);
         if (stream != null) {
+            // A server that is leaving has ended a request without a result.
+            if (!fromClient && stream.request != null && hasServerGoAway) {
+                closeNotice = CloseNotice.ERROR_REPLY;
+            }
             stream.endWait();
         }
     }
@@ -133,17 +144,18 @@ final class Http2Framer implements Framer {
             }
             if (fromClient) {
                 stream.readClientFrame(payload.isReadable(), endsStream);
-            } else if (endsStream) {
-                closeStream(streamId);
             } else if (payload.isReadable()) {
                 stream.endWait();
+            }
+            if (!fromClient && endsStream) {
+                closeStream(streamId, /* fromClient= */ false);
             }
             return stream.messages == null ? null : stream.messages.readPayload(fromClient, payload, endsStream);
         }
 
         @Override
         void readReset(int streamId) {
-            closeStream(streamId);
+            closeStream(streamId, fromClient);
         }
 
         @Override
@@ -151,9 +163,12 @@ final class Http2Framer implements Framer {
             // A GOAWAY that answers the client's own is no request.
             isCloseRequestedByServer |= !fromClient && !isCloseAnnounced;
             isCloseAnnounced = !isError;
+            hasServerGoAway |= !fromClient;
+            CloseNotice serverNotice = isError ? CloseNotice.ERROR : CloseNotice.BY_SERVER;
+            closeNotice = closeNotice.combineWith(fromClient ? CloseNotice.BY_CLIENT : serverNotice);
             List.copyOf(streamsById.keySet()).stream()
                     .filter(id -> !fromClient && id > lastAcceptedStreamId)
-                    .forEach(Http2Framer.this::closeStream);
+                    .forEach(id -> closeStream(id, /* fromClient= */ false));
         }
     }
 }

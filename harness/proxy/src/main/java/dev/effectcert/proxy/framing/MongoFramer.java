@@ -3,6 +3,7 @@ package dev.effectcert.proxy.framing;
 import dev.effectcert.proxy.message.Message.Outcome;
 import dev.effectcert.proxy.message.Protocol;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class MongoFramer implements Framer {
     private final Messages clientMessages = new ClientMessages();
     private final Messages serverMessages = new ServerMessages();
     private @Nullable Exchange transactionStart;
+    private final ByteBuf lastReplyPrefix = Unpooled.buffer(0);
     private boolean hasRequest;
 
     MongoFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
@@ -55,6 +57,11 @@ final class MongoFramer implements Framer {
     @Override
     public boolean readServerData(ByteBuf data) {
         return serverMessages.containsMessage(data);
+    }
+
+    @Override
+    public CloseNotice getCloseNotice() {
+        return FatalErrors.matchesMongo(lastReplyPrefix) ? CloseNotice.ERROR_REPLY : CloseNotice.NONE;
     }
 
     /** A header is the length of the message, its id, the id of its request and an operation code. */
@@ -146,7 +153,7 @@ final class MongoFramer implements Framer {
     private final class ServerMessages extends Messages {
         @Override
         int getCopyLimit(ByteBuf header) {
-            return splitter == null ? 0 : MAX_PREFIX_BYTES;
+            return MAX_PREFIX_BYTES;
         }
 
         @Override
@@ -158,6 +165,7 @@ final class MongoFramer implements Framer {
         void readFrame(ByteBuf header, ByteBuf body) {
             Request request = requestsById.remove(header.getIntLE(8));
             pending.endRequest(request);
+            lastReplyPrefix.clear().writeBytes(body, body.readerIndex(), body.readableBytes());
             if (splitter != null) {
                 String prefix = body.toString(StandardCharsets.ISO_8859_1);
                 Outcome outcome = EMPTY_RESULT.matcher(prefix).find() ? Outcome.NONE : Outcome.ROWS;

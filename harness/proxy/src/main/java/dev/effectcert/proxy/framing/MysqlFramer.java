@@ -42,6 +42,7 @@ final class MysqlFramer implements Framer {
     private boolean hasHandshake;
     private boolean omitsEof;
     private boolean hasCommit;
+    private CloseNotice closeNotice = CloseNotice.NONE;
     private boolean isCloseAnnounced;
 
     /** {@code statement} is empty unless the command runs or prepares one. */
@@ -79,6 +80,11 @@ final class MysqlFramer implements Framer {
     }
 
     @Override
+    public CloseNotice getCloseNotice() {
+        return closeNotice;
+    }
+
+    @Override
     public boolean isCloseAnnounced() {
         return isCloseAnnounced;
     }
@@ -111,6 +117,7 @@ final class MysqlFramer implements Framer {
     private @Nullable Request readCommand(ByteBuf packet) {
         byte command = packet.readByte();
         isCloseAnnounced = command == 0x01;
+        closeNotice = command == 0x01 ? closeNotice.combineWith(CloseNotice.BY_CLIENT) : closeNotice;
         return switch (command) {
             case 0x01, 0x18 -> null; // Quit, part of a long parameter
             case 0x03 -> startCall("", packet.toString(StandardCharsets.ISO_8859_1), MysqlReply.State.RESULT);
@@ -143,6 +150,13 @@ final class MysqlFramer implements Framer {
     private void readServerPacket(ByteBuf packet) {
         Call call = calls.peek();
         Exchange exchange = call == null ? null : call.request().getExchange();
+        if (call == null) {
+            closeNotice = closeNotice.combineWith(CloseNotice.ERROR); // A server sends nothing else unasked.
+        } else if (FatalErrors.matchesMysql(packet) || call.reply().isLoginRefusal(packet)) {
+            closeNotice = CloseNotice.ERROR_REPLY;
+        } else if (closeNotice == CloseNotice.ERROR_REPLY) {
+            closeNotice = CloseNotice.NONE;
+        }
         if (call != null && call.reply().readPacket(packet)) {
             endCall(calls.remove(), exchange);
         } else if (splitter != null && exchange == null) {

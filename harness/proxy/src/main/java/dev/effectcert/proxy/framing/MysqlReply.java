@@ -9,7 +9,7 @@ final class MysqlReply {
     private static final int LOCAL_FILE_REQUEST = 0xFB;
     private static final int NULL_VALUE = 0xFB;
     private static final int EOF = 0xFE;
-    private static final int ERROR = 0xFF;
+    static final int ERROR = 0xFF;
     private static final int IN_TRANSACTION_STATUS = 0x01;
     private static final int MORE_RESULTS_STATUS = 0x08;
     private static final int CURSOR_STATUS = 0x40;
@@ -59,6 +59,10 @@ final class MysqlReply {
             case COMPLETE -> state;
         };
         return state == State.COMPLETE;
+    }
+
+    boolean isLoginRefusal(ByteBuf packet) {
+        return state == State.AUTHENTICATION && packet.getUnsignedByte(0) == ERROR;
     }
 
     Outcome getOutcome() {

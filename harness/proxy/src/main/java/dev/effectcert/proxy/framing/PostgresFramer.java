@@ -18,11 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class PostgresFramer implements Framer {
     private static final int MAX_STATEMENT_BYTES = 16 * 1024;
     private static final int MAX_NAMES_BYTES = 256;
+    private static final byte STARTUP_TYPE = 0;
     /** The column count, and the length and the first byte of the first value. */
     private static final int ROW_PREFIX_BYTES = Short.BYTES + Integer.BYTES + 1;
 
     private static final byte[] STARTUP = "startup".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] END_OF_COPY = "end of COPY".getBytes(StandardCharsets.US_ASCII);
+    /** The protocol version, and pairs of a name and a value. Every client names its user. */
+    private static final Pattern STARTUP_MESSAGE =
+            Pattern.compile("(?s).{4}(?=(?:.*\\x00)?user\\x00)(?:[\\w.]++\\x00[^\\x00]*+\\x00)++\\x00");
+
     private static final Pattern TAG_WITH_ROWS = Pattern.compile(".* [1-9]\\d*\0");
 
     private final PendingRequests pending;
@@ -36,6 +41,7 @@ final class PostgresFramer implements Framer {
 
     private boolean hasReadyForQuery;
     private boolean hasCommit;
+    private CloseNotice closeNotice = CloseNotice.NONE;
     private boolean isCloseAnnounced;
     private boolean isCloseRequestedByServer;
 
@@ -43,9 +49,8 @@ final class PostgresFramer implements Framer {
         this.pending = pending;
         this.splitter = splitter;
         transactions = splitter == null ? null : new SqlTransactions(splitter, Protocol.POSTGRES);
-        startBatch(STARTUP, Batch.UNTIL_READY);
         // The start-up message is the only one without a type byte.
-        clientMessages.readData(Unpooled.wrappedBuffer(new byte[1]));
+        clientMessages.readData(Unpooled.wrappedBuffer(new byte[] {STARTUP_TYPE}));
     }
 
     @Override
@@ -57,6 +62,11 @@ final class PostgresFramer implements Framer {
     @Override
     public boolean isCloseRequestedByServer() {
         return isCloseRequestedByServer;
+    }
+
+    @Override
+    public CloseNotice getCloseNotice() {
+        return closeNotice;
     }
 
     @Override
@@ -127,7 +137,7 @@ final class PostgresFramer implements Framer {
         @Override
         int getCopyLimit(ByteBuf header) {
             return switch (header.getByte(0)) {
-                case 'Q', 'P' -> MAX_STATEMENT_BYTES;
+                case STARTUP_TYPE, 'Q', 'P' -> MAX_STATEMENT_BYTES;
                 case 'B' -> MAX_NAMES_BYTES;
                 default -> 0;
             };
@@ -138,6 +148,11 @@ final class PostgresFramer implements Framer {
             byte type = header.getByte(0);
             isCloseAnnounced = type == 'X'; // Terminate
             switch (type) {
+                case STARTUP_TYPE -> readStartup(body);
+                case 'X' -> { // Terminate
+                    closeNotice = closeNotice.combineWith(CloseNotice.BY_CLIENT);
+                    endControl();
+                }
                 case 'Q', 'F' -> { // Query, FunctionCall
                     addMessage(type == 'Q' ? PostgresStatements.readString(body) : PostgresStatements.UNKNOWN);
                     isSimpleQuery = true;
@@ -151,6 +166,16 @@ final class PostgresFramer implements Framer {
                 case 'c', 'f' -> readEndOfCopy(); // CopyDone, CopyFail
                 default -> endControl();
             }
+        }
+
+        private void readStartup(ByteBuf body) {
+            FramingException.require(
+                    STARTUP_MESSAGE
+                            .matcher(body.toString(StandardCharsets.ISO_8859_1))
+                            .matches(),
+                    "the first message is no start-up message");
+            startBatch(STARTUP, Batch.UNTIL_READY);
+            endControl();
         }
 
         private void addMessage(byte[] statement) {
@@ -212,10 +237,11 @@ final class PostgresFramer implements Framer {
 
         @Override
         int getCopyLimit(ByteBuf header) {
-            if (header.getByte(0) == 'D') {
+            byte type = header.getByte(0);
+            if (type == 'D') {
                 return ROW_PREFIX_BYTES;
             }
-            return header.getByte(0) == 'Z' || (header.getByte(0) == 'C' && splitter != null) ? MAX_NAMES_BYTES : 0;
+            return type == 'Z' || type == 'E' || (type == 'C' && splitter != null) ? MAX_NAMES_BYTES : 0;
         }
 
         @Override
@@ -223,6 +249,9 @@ final class PostgresFramer implements Framer {
             byte type = header.getByte(0);
             // ReadyForQuery follows every error but a fatal one.
             isCloseRequestedByServer = type == 'E';
+            if (type == 'E' && FatalErrors.matchesPostgres(body)) {
+                closeNotice = closeNotice.combineWith(batches.isEmpty() ? CloseNotice.ERROR : CloseNotice.ERROR_REPLY);
+            }
             // A notification, a notice or a ParameterStatus may come at any time, and answers nothing.
             if (type == 'A' || type == 'N' || type == 'S' || batches.isEmpty()) {
                 readUnsolicitedMessage(type);
@@ -276,6 +305,8 @@ final class PostgresFramer implements Framer {
 
         private void readReadyForQuery(boolean isIdle) {
             hasReadyForQuery = true;
+            // The server goes on after an error about another connection, as that of a foreign table.
+            closeNotice = closeNotice == CloseNotice.ERROR_REPLY ? CloseNotice.NONE : closeNotice;
             hasCommit |= hasExecuted && isIdle;
             hasExecuted = false;
             batches.getFirst().request.setInTransaction(!isIdle);

@@ -30,6 +30,7 @@ final class RespFramer implements Framer {
     private ReplyMode replyMode = ReplyMode.ON;
     private boolean hasSubscribed;
     private boolean isResp3;
+    private CloseNotice closeNotice = CloseNotice.NONE;
     private boolean isCloseAnnounced;
 
     private enum ReplyMode {
@@ -53,6 +54,11 @@ final class RespFramer implements Framer {
     }
 
     @Override
+    public CloseNotice getCloseNotice() {
+        return closeNotice;
+    }
+
+    @Override
     public boolean isCloseAnnounced() {
         return isCloseAnnounced;
     }
@@ -71,9 +77,11 @@ final class RespFramer implements Framer {
         isCloseAnnounced |= name.equals("QUIT");
         hasSubscribed |= name.endsWith(SUBSCRIPTION_SUFFIX);
         Request request = new Request(Shapes::removeIds, name.getBytes(StandardCharsets.ISO_8859_1));
-        if (updateReplyMode(name, command)) {
+        // The server answers nothing that follows QUIT.
+        if (updateReplyMode(name, command) && closeNotice != CloseNotice.BY_CLIENT) {
             unanswered.add(pending.startRequest(request));
         }
+        closeNotice = name.equals("QUIT") ? closeNotice.combineWith(CloseNotice.BY_CLIENT) : closeNotice;
         if (splitter != null) {
             String shape = shapes.addCommand(name, command.strings());
             if (shape == null) {
@@ -105,6 +113,7 @@ final class RespFramer implements Framer {
         isResp3 |= reply.type() == RespReader.PUSH;
         Request request = isUnsolicited(reply) ? null : unanswered.poll();
         pending.endRequest(request);
+        closeNotice = reply.isFatalError() ? CloseNotice.ERROR_REPLY : closeNotice;
         if (splitter == null) {
             return;
         }

@@ -23,7 +23,7 @@ final class RespReader {
      * @param outcome {@code NONE} if all of its elements are null, empty, false or 0
      * @param unreadBytes how many bytes of the data follow it
      */
-    record Value(byte type, List<String> strings, Outcome outcome, int unreadBytes) {
+    record Value(byte type, List<String> strings, Outcome outcome, boolean isFatalError, int unreadBytes) {
         String getKeyword(int index) {
             return index < strings.size() ? strings.get(index).toUpperCase(Locale.ROOT) : "";
         }
@@ -124,7 +124,12 @@ final class RespReader {
         if (--remainingElementCount == 0) {
             Outcome outcome = hasResult ? Outcome.ROWS : Outcome.NONE;
             boolean isError = topLevelType == '-' || topLevelType == '!';
-            listener.accept(new Value(topLevelType, strings, isError ? Outcome.ERROR : outcome, unreadBytes));
+            listener.accept(new Value(
+                    topLevelType,
+                    strings,
+                    isError ? Outcome.ERROR : outcome,
+                    isError && FatalErrors.matchesResp(line),
+                    unreadBytes));
         }
     }
 }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -19,11 +20,22 @@ final class WebSocketFramer implements Framer {
     private final @Nullable UnframedExchanges exchanges;
     private final EmbeddedDecoder clientFrames = new EmbeddedDecoder(new FrameDecoder(/* fromClient= */ true));
     private final EmbeddedDecoder serverFrames = new EmbeddedDecoder(new FrameDecoder(/* fromClient= */ false));
+    private CloseNotice closeNotice = CloseNotice.NONE;
 
     WebSocketFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         waits = new DuplexWaits(pending);
         this.splitter = splitter;
         exchanges = splitter == null ? null : new UnframedExchanges(splitter, Protocol.WEBSOCKET);
+    }
+
+    @Override
+    public CloseNotice getCloseNotice() {
+        return closeNotice;
+    }
+
+    @Override
+    public boolean isFramed() {
+        return false;
     }
 
     @Override
@@ -54,6 +66,11 @@ final class WebSocketFramer implements Framer {
         }
 
         private void readFrame(WebSocketFrame frame, int unreadBytes) {
+            if (frame instanceof CloseWebSocketFrame close && closeNotice == CloseNotice.NONE) {
+                boolean isNormal = close.statusCode() == WebSocketCloseStatus.NORMAL_CLOSURE.code();
+                CloseNotice serverNotice = isNormal ? CloseNotice.BY_SERVER : CloseNotice.ERROR;
+                closeNotice = fromClient ? CloseNotice.BY_CLIENT : serverNotice;
+            }
             Segment.Label label = null;
             if (!(frame instanceof PingWebSocketFrame
                     || frame instanceof PongWebSocketFrame

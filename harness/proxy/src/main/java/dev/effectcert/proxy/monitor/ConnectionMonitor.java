@@ -1,6 +1,9 @@
 package dev.effectcert.proxy.monitor;
 
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed.Traffic;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.proxy.ConnectionEnd;
 import dev.effectcert.proxy.ConnectionObserver;
 import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.LinkTarget;
@@ -48,6 +51,7 @@ final class ConnectionMonitor implements ConnectionObserver {
     private @Nullable Request lastRequest;
     private @Nullable Long lastRequestNs;
     private long requestCount;
+    private @Nullable Long lastReplyNs;
 
     /** The shapes of the exchanges that named each workflow. Filled only under connection ownership. */
     private final SequencedMap<Integer, Set<String>> shapesByWorkflow = new LinkedHashMap<>();
@@ -79,7 +83,7 @@ final class ConnectionMonitor implements ConnectionObserver {
 
     @Override
     public void onData(boolean fromClient, ByteBuf data) {
-        if (fromClient != (kind == LinkKind.INCOMING_PEER)) {
+        if (fromClient != kind.isIncoming()) {
             lastOutgoingNs = host.getTimeNs();
             hasSingleRequest &= firstRequestNs == null || host.isRecent(firstRequestNs);
             host.noteTraffic();
@@ -103,7 +107,7 @@ final class ConnectionMonitor implements ConnectionObserver {
                 if (mayCarryStepWrites() && !isClosed) {
                     host.lostConnections.addCandidate(this);
                 }
-                if (host.hasConnectionOwnership() && kind != LinkKind.INCOMING_PEER && !isClosed) {
+                if (host.hasConnectionOwnership() && !kind.isIncoming() && !isClosed) {
                     host.workflows.addConnection(this);
                 }
             }
@@ -212,6 +216,7 @@ final class ConnectionMonitor implements ConnectionObserver {
     @Override
     public void onRequestEnded(Request request) {
         startTimesNs.remove(request);
+        lastReplyNs = host.getTimeNs();
         if (sessionState != null) {
             sessionState.endRequest(request, !shapesByWorkflow.isEmpty());
         }
@@ -238,10 +243,50 @@ final class ConnectionMonitor implements ConnectionObserver {
     }
 
     @Override
+    public void onEnded(ConnectionEnd end) {
+        if (kind.isIncoming()) {
+            return;
+        }
+        boolean followsReply = lastReplyNs != null && host.isRecent(lastReplyNs);
+        EndClassifier classifier = new EndClassifier(
+                end,
+                findUnansweredState(),
+                host.isRecent(openedNs),
+                /* isUnused= */ lastReplyNs == null || firstIncomingNs == null,
+                /* followsOnlyExchange= */ requestCount == 1
+                        && hasSingleRequest
+                        && (followsReply || host.isRecent(lastOutgoingNs)),
+                /* followsTargetData= */ firstIncomingNs != null && host.isRecent(lastIncomingNs),
+                followsReply);
+        if (!classifier.isRoutine(host.hasConnectionOwnership())) {
+            Request request = startTimesNs.isEmpty()
+                    ? lastRequest
+                    : startTimesNs.lastEntry().getKey();
+            host.recordEnd(
+                    kind,
+                    new ConnectionEnded(
+                            host.getSender(),
+                            target.toNodeId(),
+                            kind == LinkKind.CLAIM,
+                            classifier.findInitiator(),
+                            classifier.findRequestState(),
+                            request == null ? "" : request.computeShape(),
+                            host.getTimeNs() - openedNs));
+        }
+    }
+
+    private RequestState findUnansweredState() {
+        if (startTimesNs.isEmpty()) {
+            return RequestState.IDLE;
+        }
+        return startTimesNs.keySet().stream().anyMatch(Request::isFramed) ? RequestState.PENDING : RequestState.UNKNOWN;
+    }
+
+    @Override
     public void onClosed(CloseCause cause) {
         isClosed = true;
         host.workflows.removeConnection(this);
-        if (kind == LinkKind.INCOMING_PEER) {
+        if (kind.isIncoming()) {
             return;
         }
         if ((cause == CloseCause.SERVER || cause == CloseCause.FAULT) && startTimesNs.isEmpty()) {

@@ -3,12 +3,18 @@ package dev.effectcert.proxy.monitor;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.proxy.ConnectionObserver;
 import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.LinkObserver;
 import dev.effectcert.proxy.LinkTarget;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +35,12 @@ public final class LinkMonitor implements LinkObserver {
     private final long minRecordedAgeNs;
     private final Runnable trafficListener;
 
+    /** One entry for each connection. Confined to the event loop. */
+    private final List<Link> unreplacedResets = new ArrayList<>();
+
     private volatile boolean isStopped;
+
+    private record Link(LinkKind kind, NodeId target) {}
 
     /**
      * Creates the monitor of {@code sender}.
@@ -58,6 +69,9 @@ public final class LinkMonitor implements LinkObserver {
 
     @Override
     public ConnectionObserver observeConnection(LinkKind kind, LinkTarget target) {
+        if (!unreplacedResets.isEmpty() && unreplacedResets.remove(new Link(kind, target.toNodeId())) && !isStopped) {
+            recorder.recordEvent(new ConnectionReopened(sender, target.toNodeId()));
+        }
         return new ConnectionMonitor(this, kind, target);
     }
 
@@ -88,6 +102,20 @@ public final class LinkMonitor implements LinkObserver {
     public void stopMonitoring() {
         isStopped = true;
         delays.stopMonitoring();
+    }
+
+    Sender getSender() {
+        return sender;
+    }
+
+    void recordEnd(LinkKind kind, ConnectionEnded end) {
+        if (isStopped) {
+            return;
+        }
+        if (end.initiator() == Initiator.HARNESS) {
+            unreplacedResets.add(new Link(kind, end.target()));
+        }
+        recorder.recordEvent(end);
     }
 
     boolean isStopped() {

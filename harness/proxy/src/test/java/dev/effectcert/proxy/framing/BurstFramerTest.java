@@ -60,8 +60,11 @@ class BurstFramerTest extends FramerFixture {
 
     @Test
     void shouldNeitherThrowNorChangeDataThatBreaksADetectedProtocol() {
-        List<String> prefixes =
-                List.of("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "GET / HTTP/1.1\r\n", "*1\r\n$4\r\n", "\0\0\0\10\0\3\0\0");
+        List<String> prefixes = List.of(
+                "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
+                "GET / HTTP/1.1\r\n",
+                "*1\r\n$4\r\n",
+                "\0\0\0\20\0\3\0\0user\0u\0\0");
         for (int index = 0; index < 400; index++) {
             Framer connection = new DetectingFramer(requests);
             connection.readClientData(encodeText(prefixes.get(index % prefixes.size())));

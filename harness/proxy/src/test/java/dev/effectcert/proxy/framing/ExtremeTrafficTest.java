@@ -25,7 +25,7 @@ class ExtremeTrafficTest {
     void shouldForwardARepeatedTextInEveryPosition(String unit) {
         String text = unit.repeat(LENGTH / unit.length());
         String shortText = text.substring(0, 3000);
-        String startup = "\0\0\0\t\0\3\0\0\0";
+        String startup = "\0\0\0\20\0\3\0\0user\0u\0\0";
         String post =
                 "POST /x HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: " + text.length() + "\r\n\r\n";
 
@@ -49,7 +49,7 @@ class ExtremeTrafficTest {
         exchangeData("*" + length + "\r\n$1\r\nx\r\n", "%" + length + "\r\n");
         exchangeData(
                 "POST /x HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\nx", "HTTP/1.1 " + length + " OK\r\n\r\n");
-        exchangeData("\0\0\0\t\0\3\0\0\0Q" + encodeInteger(new BigInteger(length).intValue()) + "x", "x");
+        exchangeData("\0\0\0\20\0\3\0\0user\0u\0\0Q" + encodeInteger(new BigInteger(length).intValue()) + "x", "x");
     }
 
     private static void exchangeData(String request, String reply) {

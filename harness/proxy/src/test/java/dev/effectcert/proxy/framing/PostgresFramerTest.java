@@ -17,7 +17,7 @@ class PostgresFramerTest extends FramerFixture {
         sendFromClient(Unpooled.copyInt(8, 1234 << 16 | 5679));
         assertThat(sendFromServer(encodeText("N"))).isTrue();
         assertThat(framer.mayConfirmCommit()).isFalse();
-        sendFromClient(Unpooled.copyInt(16, 3 << 16, 0, 0));
+        sendFromClient(Unpooled.copyInt(16, 3 << 16), encodeText("user\0u\0\0"));
         assertThat(listPendingShapes()).containsExactly("startup");
         assertThat(sendFromServer(createMessages("RSK"), createReady('I'))).isTrue();
         assertThat(framer.mayConfirmCommit()).isFalse();

@@ -558,7 +558,9 @@ class LinkMonitorTest {
     }
 
     private Link openPostgres() {
-        return new Link(LinkKind.CLAIM).sendData(0, true, "\0\0\0\11\0\3\0\0\0").sendData(0, false, "Z\0\0\0\5I");
+        return new Link(LinkKind.CLAIM)
+                .sendData(0, true, "\0\0\0\20\0\3\0\0user\0u\0\0")
+                .sendData(0, false, "Z\0\0\0\5I");
     }
 
     private Link openSession(long timeMs, int workflow) {
