@@ -49,6 +49,8 @@ public final class VariantHost {
             Map.entry("rare-duplicate", DeliveryDefects.RareDuplicate::new),
             Map.entry("late-redelivery-6s", context -> new LateRedelivery(context, Duration.ofSeconds(6))),
             Map.entry("late-redelivery-4m", context -> new LateRedelivery(context, Duration.ofMinutes(4))),
+            Map.entry("late-retry-4s", context -> new LateRetry(context, Duration.ofSeconds(4))),
+            Map.entry("late-retry-1m", context -> new LateRetry(context, Duration.ofMinutes(1))),
             Map.entry("sibling-replanned", SiblingReplanning::new),
             Map.entry("outbox-pop", TakeoverDefects.OutboxPop::new),
             Map.entry("prefix-cursor", TakeoverDefects.PrefixCursor::new),

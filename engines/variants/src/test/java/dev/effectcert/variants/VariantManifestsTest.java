@@ -46,7 +46,7 @@ class VariantManifestsTest {
     void shouldHaveExpectationForEveryVariantThatFitsAShortProfile() throws IOException {
         List<String> expected = new ArrayList<>(List.of("reference"));
         listVariants().stream()
-                .filter(name -> !name.equals("late-redelivery-4m") && !name.endsWith("paged-recovery"))
+                .filter(name -> !name.endsWith("-4m") && !name.endsWith("-1m") && !name.endsWith("paged-recovery"))
                 .forEach(name -> expected.add("reference:" + name));
         try (Stream<Path> files = Files.list(Path.of("selftest/expectations"))) {
             assertThat(files.flatMap(file -> YamlFiles.readTree(file).findValuesAsText("engine").stream()))

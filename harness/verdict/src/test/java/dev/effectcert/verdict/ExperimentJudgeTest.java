@@ -508,7 +508,8 @@ class ExperimentJudgeTest {
     void shouldWaiveAThirdPointOnlyIfAHostExitedByItself(boolean exits) {
         Experiment sequence =
                 CellScript.createExperiment(ActionKind.SUBMIT_AGAIN, ActionKind.SUBMIT_AGAIN, ActionKind.CRASH_HOST);
-        startSingle().endExperiment().requireExperiments(sequence);
+        otherCell.startExperiment(SINGLE).submitAgain(0).sendEffect(A, "first").endExperiment();
+        cell.requireExperiments(sequence);
         for (int attempt = 0; attempt < 2; attempt++) {
             Sender restarted = new Sender(B.host(), attempt + 2);
             Event[] restart = {

@@ -19,6 +19,7 @@ final class StoreConnection implements AutoCloseable {
 
     private final InetSocketAddress address;
     private final AtomicLong lastRequestId = new AtomicLong();
+    private final AtomicLong failureCount = new AtomicLong();
     private final Map<Long, Call> pendingCalls = new ConcurrentHashMap<>();
     private final Thread receiver;
     private volatile @Nullable MessageChannel channel;
@@ -41,6 +42,10 @@ final class StoreConnection implements AutoCloseable {
             current.sendMessage(call.request());
         }
         return call.reply().join().body();
+    }
+
+    long getFailureCount() {
+        return failureCount.get();
     }
 
     @Override
@@ -72,6 +77,7 @@ final class StoreConnection implements AutoCloseable {
             }
         } catch (IOException _) {
             channel = null;
+            failureCount.incrementAndGet();
         }
     }
 }

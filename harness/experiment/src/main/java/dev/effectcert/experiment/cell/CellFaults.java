@@ -12,6 +12,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Declares, applies and heals the faults on a cell's processes. Thread-safe. */
 final class CellFaults {
+    private static final Duration RESERVATION_INTERVAL = Duration.ofMillis(25);
+
     private final Recorder recorder;
     private final Deployment deployment;
     private final TaskScope tasks;
@@ -71,6 +74,20 @@ final class CellFaults {
     /** Blocks until every fault is healed. */
     void healAllFaults() {
         faults.stream().map(CellFault::healFault).toList().forEach(Waits::awaitResult);
+    }
+
+    /** Blocks until new processes are ready. This is no fault of an experiment, and none may be active. */
+    void restartHosts(List<Host> hosts) {
+        for (Host host : hosts) {
+            // A host that has exited by itself is unavailable until it is ready again.
+            while (!host.tryReserve()) {
+                Waits.sleepFor(RESERVATION_INTERVAL);
+            }
+        }
+        // All exit before any starts, so that no new process connects to an old peer.
+        tasks.runInParallel(hosts, host -> host.getIncarnation().ensureExited());
+        tasks.runInParallel(hosts, Host::restoreReadiness);
+        hosts.forEach(Host::releaseReservation);
     }
 
     private synchronized CellFault injectFault(

@@ -44,6 +44,10 @@ final class CellPool {
     private int reuseCount;
     private volatile boolean areJobsSkipped;
 
+    private interface JobRunner {
+        JobResult runJob(Job job, ExperimentCell cell);
+    }
+
     CellPool(
             int agent,
             JobSource source,
@@ -68,11 +72,20 @@ final class CellPool {
     /** Returns once the run has no job left on any agent, or this agent has given up. */
     void runJobs(List<JobResult> corrections) {
         unreportedResults.addAll(corrections);
+        drainSource(source, clockCells::runJob);
+    }
+
+    /** Returns once {@code restagings} has no job left, or this agent has given up. It restarts no host. */
+    void restageJobs(JobSource restagings) {
+        drainSource(restagings, (job, cell) -> cell.restageJob(job));
+    }
+
+    private void drainSource(JobSource jobSource, JobRunner runner) {
         while (true) {
             int busyLimit = capacity.computeBusyLimit(countBusyCells());
             Deadline nextSample = Deadline.fromTimeout(SAMPLE_INTERVAL);
             do {
-                boolean isFinished = exchangeJobs(hasGivenUp() ? 0 : busyLimit);
+                boolean isFinished = exchangeJobs(jobSource, runner, hasGivenUp() ? 0 : busyLimit);
                 if (countBusyCells() == 0 && (isFinished || hasGivenUp())) {
                     return;
                 }
@@ -90,7 +103,7 @@ final class CellPool {
     }
 
     /** Each loss of a cell costs a recovery deadline and a start, so an engine that loses most would occupy the lab for hours. */
-    private boolean hasGivenUp() {
+    boolean hasGivenUp() {
         return areJobsSkipped || findAbandonCause().isPresent();
     }
 
@@ -113,16 +126,16 @@ final class CellPool {
         }
     }
 
-    /** Returns whether the run has no job left. */
-    private boolean exchangeJobs(int busyLimit) {
+    /** Returns whether {@code jobSource} has no job left. */
+    private boolean exchangeJobs(JobSource jobSource, JobRunner runner, int busyLimit) {
         idleCells.removeIf(ExperimentCell::isStopped);
-        JobSource.Reply reply = source.exchangeJobs(new JobSource.Request(
+        JobSource.Reply reply = jobSource.exchangeJobs(new JobSource.Request(
                 agent,
                 requestCount++,
                 List.copyOf(unreportedResults),
                 Math.clamp((long) busyLimit - countBusyCells(), 0, idleCells.size())));
         unreportedResults.clear();
-        reply.jobs().forEach(job -> startJob(job, idleCells.remove()));
+        reply.jobs().forEach(job -> startJob(job, idleCells.remove(), runner));
         while (startingCount < reply.queuedCount()
                 && countBusyCells() < busyLimit
                 && (countBusyCells() == 0 || capacity.admitsCell(countBusyCells(), startingCount))) {
@@ -147,10 +160,10 @@ final class CellPool {
         });
     }
 
-    private void startJob(Job job, ExperimentCell cell) {
+    private void startJob(Job job, ExperimentCell cell, JobRunner runner) {
         workingCount++;
         tasks.startTask(() -> {
-            JobResult result = clockCells.runJob(job, cell);
+            JobResult result = runner.runJob(job, cell);
             reports.add(() -> finishJob(cell, result));
         });
     }

@@ -224,6 +224,10 @@ final class CellWorkflows {
         }
     }
 
+    boolean hasUnfinishedWorkflow() {
+        return !listUnfinished().isEmpty();
+    }
+
     private void advanceWorkflow(State state, Host host) {
         if (state.schedule != null) {
             // Its experiment would have deleted a schedule that kept ticking.

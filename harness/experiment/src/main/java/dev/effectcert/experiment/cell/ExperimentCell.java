@@ -8,7 +8,11 @@ interface ExperimentCell {
     /** Returns false if the cell did not start, in which case it has been stopped. */
     boolean startCell();
 
+    /** First restarts the hosts that may have stale connections. */
     JobResult runJob(Job job);
+
+    /** Runs an experiment on the hosts as they are, so that they keep what earlier faults left in their memory. */
+    JobResult restageJob(Job job);
 
     /** Returns whether a further job may run. */
     boolean isReusable();

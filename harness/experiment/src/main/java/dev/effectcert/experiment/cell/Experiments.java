@@ -38,6 +38,7 @@ public final class Experiments implements AutoCloseable {
     private final List<SupervisedCell> cells = new CopyOnWriteArrayList<>();
     private final List<LivenessMonitor> livenessMonitors = new CopyOnWriteArrayList<>();
     private final CellPool pool;
+    private final RestagingQueue restagings = new RestagingQueue();
     private final SortedSet<Integer> droppedAgents = new ConcurrentSkipListSet<>();
     private volatile @Nullable CompletableFuture<?> backgroundJobs;
 
@@ -80,6 +81,7 @@ public final class Experiments implements AutoCloseable {
                 scheduler.planRun();
             }
             pool.runJobs(List.of());
+            restageErasedFaults();
         });
     }
 
@@ -109,12 +111,13 @@ public final class Experiments implements AutoCloseable {
         List<JobResult> corrections = List.of();
         do {
             pool.runJobs(corrections);
+            restageErasedFaults();
             // A stall that began in the last experiment is recorded only once it has passed the threshold.
             Waits.sleepFor(context.plan().getStallThreshold().multipliedBy(2).minus(pool.getIdleTime()));
             corrections = cells.stream()
                     .flatMap(cell -> cell.pollCorrections().stream())
                     .toList();
-        } while (!corrections.isEmpty());
+        } while (!corrections.isEmpty() || planRestagings());
         // The judge would otherwise take the missing experiments for an omission of the harness.
         pool.findAbandonCause()
                 .ifPresent(cause -> cells.getFirst().recordEvent(new PhaseAbandoned(Phase.HEALING, cause)));
@@ -145,7 +148,13 @@ public final class Experiments implements AutoCloseable {
     }
 
     public ExperimentProgress getProgress() {
-        return scheduler.getProgress(cells.size());
+        ExperimentProgress progress = scheduler.getProgress(cells.size());
+        return new ExperimentProgress(
+                progress.traceCount(),
+                progress.finishedCount() + restagings.getFinishedCount(),
+                progress.plannedCount() + restagings.getPlannedCount(),
+                progress.retryCount(),
+                progress.cellCount());
     }
 
     @Override
@@ -153,6 +162,19 @@ public final class Experiments implements AutoCloseable {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             cells.forEach(cell -> executor.execute(cell::close));
         }
+    }
+
+    private void restageErasedFaults() {
+        while (planRestagings()) {
+            pool.restageJobs(restagings);
+        }
+    }
+
+    private boolean planRestagings() {
+        return !pool.hasGivenUp()
+                && restagings.planJobs(cells.parallelStream()
+                        .flatMap(cell -> cell.listOutcomes().stream())
+                        .toList());
     }
 
     private boolean hasScheduler() {

@@ -9,6 +9,7 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.fault.AppliedFault;
 import dev.effectcert.experiment.run.Deployment;
+import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.workflow.WorkflowFactory;
 import dev.effectcert.gateway.DeploymentGateway;
@@ -20,6 +21,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.message.Interception;
@@ -35,6 +37,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -119,6 +122,30 @@ final class ProcessCell implements Cell, AutoCloseable {
         workflows.awaitWorkflows(
                 List.copyOf(deployment.getHosts()),
                 Deadline.fromTimeout(getManifest().timings().recoveryDeadline()));
+    }
+
+    /** Returns whether an exit could excuse a repeat of an unfinished workflow, or resume one that the engine has lost. */
+    boolean isRestartBlocked() {
+        return workflows.hasUnfinishedWorkflow() && !listStaleHosts().isEmpty();
+    }
+
+    /** Blocks, and returns whether a host was restarted. Follows {@link #finishWorkflows}. */
+    boolean restartStaleHosts() {
+        List<Host> hosts = workflows.hasUnfinishedWorkflow() ? List.of() : listStaleHosts();
+        faults.restartHosts(hosts);
+        return !hosts.isEmpty();
+    }
+
+    private List<Host> listStaleHosts() {
+        Set<Sender> senders = StaleIncarnations.findSenders(listRecords(), getStallThreshold());
+        List<Host> hosts = List.copyOf(deployment.getHosts());
+        List<Host> staleHosts = hosts.stream()
+                .filter(host -> senders.contains(host.getSender()))
+                .toList();
+        // The exit of a host would end idle connections of its peers.
+        return !staleHosts.isEmpty() && getManifest().capabilities().contains(Capability.PEER_LINKS)
+                ? hosts
+                : staleHosts;
     }
 
     void runControls() {

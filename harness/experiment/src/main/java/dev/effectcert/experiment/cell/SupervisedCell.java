@@ -4,6 +4,7 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.evidence.experiment.HostSurvival;
 import dev.effectcert.experiment.interpreter.CellExplorer;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
@@ -22,10 +23,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,6 +47,9 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
     private final Map<RecordId, Status> reportedStatuses = new HashMap<>();
+    /** The scheduler does not know these. */
+    private final Set<RecordId> restagedAttempts = new HashSet<>();
+
     private boolean hasRunControls;
     private boolean canShiftClocks;
     private volatile boolean isClean = true;
@@ -80,9 +86,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     @Override
     public JobResult runJob(Job job) {
         Stopwatch age = new Stopwatch(cell.getRecorder());
-        // A correct process may exit upon each injected fault, and a cell can get any number of jobs.
-        cell.getDeployment().getHosts().forEach(Host::resetExitCount);
-        cell.getDeployment().getServices().forEach(Service::resetExitCount);
+        resetExitCounts();
         if (job.traced()) {
             Optional<Trace> trace = callInCell(Optional.empty(), () -> traceExperiment(job.experiment()));
             return new JobResult(
@@ -95,17 +99,57 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         return new JobResult(job, status, null, age.getElapsedTime());
     }
 
+    @Override
+    public JobResult restageJob(Job job) {
+        Stopwatch age = new Stopwatch(cell.getRecorder());
+        resetExitCounts();
+        Status status = callInCell(Status.UNFINISHED, () -> {
+            explorer.runExperiment(job.experiment(), TestedWorkflow.FIRST_HOST);
+            cleanCell();
+            ExperimentAttempt attempt = listAttempts().getLast();
+            restagedAttempts.add(attempt.records().getFirst().id());
+            return attempt.status();
+        });
+        return new JobResult(job, status, null, age.getElapsedTime());
+    }
+
+    /** No job may be running. */
+    List<RestagingQueue.Outcome> listOutcomes() {
+        HostSurvival survival = new HostSurvival(cell.listRecords());
+        return listAttempts().stream()
+                .map(attempt ->
+                        new RestagingQueue.Outcome(attempt.experiment(), attempt.status(), survival.isErased(attempt)))
+                .toList();
+    }
+
     /** Returns, once each, the attempts that noise touched and whose results did not say so. No job may be running. */
     List<JobResult> pollCorrections() {
         return listAttempts().stream()
                 .filter(attempt -> attempt.status() == Status.LAB_NOISE || attempt.status() == Status.ENGINE_NOISE)
+                .filter(attempt ->
+                        !restagedAttempts.contains(attempt.records().getFirst().id()))
                 .filter(this::markReported)
                 .map(attempt ->
                         new JobResult(new Job(attempt.experiment(), false), attempt.status(), null, Duration.ZERO))
                 .toList();
     }
 
+    /** A correct process may exit upon each injected fault, and a cell can get any number of jobs. */
+    private void resetExitCounts() {
+        cell.getDeployment().getHosts().forEach(Host::resetExitCount);
+        cell.getDeployment().getServices().forEach(Service::resetExitCount);
+    }
+
+    /** The restart waits until a job needs it, so that the hosts of a cell's last experiment keep running. */
+    private void restartStaleHosts() {
+        if (cell.restartStaleHosts()) {
+            // A lease that the old process held must not delay the experiment's workflow.
+            cleanCell();
+        }
+    }
+
     private Optional<Trace> traceExperiment(Experiment base) {
+        restartStaleHosts();
         Optional<Trace> trace = explorer.traceExperiment(base);
         cleanCell();
         return trace;
@@ -117,6 +161,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         } else {
             int attemptCount = 0;
             do {
+                restartStaleHosts();
                 explorer.runExperiment(experiment, attemptCount++ % ProcessCell.HOST_COUNT);
                 cleanCell();
             } while (isClean
@@ -135,6 +180,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         if (!hasRunControls) {
             cleanCell();
         }
+        restartStaleHosts();
         explorer.runExperiment(experiment, TestedWorkflow.FIRST_HOST);
         cell.finishWorkflows();
         isClean = false;
@@ -180,8 +226,9 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     private void cleanCell() {
         cell.finishWorkflows();
-        isClean = explorer.checkClean();
+        boolean hasCompleted = explorer.checkClean();
         cell.finishWorkflows();
+        isClean = hasCompleted && !cell.isRestartBlocked();
         // They follow the first job, since the explorer takes all traffic before it for that of an idle engine.
         if (isClean && !hasRunControls) {
             runControls();

@@ -48,10 +48,12 @@ public final class ExperimentScheduler implements JobSource {
     private final Set<Job> unfinishedJobs = new HashSet<>();
     private final Map<Integer, Exchange> lastExchanges = new HashMap<>();
     private final Set<Integer> droppedAgents = new HashSet<>();
+    private final List<Job> traceJobs = new ArrayList<>();
     private final Set<Experiment> tracedBases = new HashSet<>();
     private @Nullable Job lastClockJob;
     private boolean hasPlan;
     private boolean hasTraces;
+    private boolean isTracing;
     private int retryCount;
 
     private record Exchange(long sequence, Reply reply) {}
@@ -87,7 +89,8 @@ public final class ExperimentScheduler implements JobSource {
         if (hasTraces) {
             recorder.accept(new TracesPlanned(bases));
         }
-        bases.forEach(base -> planJob(new Job(base, true), /* isRequired= */ true));
+        bases.forEach(base -> traceJobs.add(new Job(base, true)));
+        traceJobs.forEach(job -> planJob(job, /* isRequired= */ true));
         for (boolean isRequired : List.of(true, false)) {
             planExperiments(selector.listInitialExperiments(isRequired), isRequired);
         }
@@ -109,6 +112,7 @@ public final class ExperimentScheduler implements JobSource {
             return last.reply();
         }
         request.results().forEach(result -> acceptResult(request.agent(), result));
+        isTracing = traceJobs.stream().anyMatch(unfinishedJobs::contains);
         List<Job> jobs = Stream.generate(() -> assignJob(request.agent()))
                 .limit(request.idleCellCount())
                 .flatMap(Optional::stream)
@@ -155,7 +159,7 @@ public final class ExperimentScheduler implements JobSource {
 
     /** Clock faults run one at a time, so that they share their cells. */
     private boolean isEligible(Job job, int agent) {
-        if (isExcluded(job, agent)) {
+        if (isExcluded(job, agent) || (isTracing && job.runsLast())) {
             return false;
         }
         return !job.needsClockCell()

@@ -31,6 +31,7 @@ final class JobQueue {
     /** Experiments that differ only in their points take about equally long. */
     private record Kind(
             boolean traced,
+            boolean runsLast,
             WorkflowShape workflow,
             Precondition precondition,
             List<ActionKind> actions,
@@ -55,9 +56,16 @@ final class JobQueue {
         getGroup(job).jobs.add(job);
     }
 
+    /** The jobs that {@link Job#runsLast run last} follow all others, in the same order among themselves. */
     Optional<Job> pollJob(Predicate<Job> isEligible) {
-        if (!orderedJobs.isEmpty() && isEligible.test(orderedJobs.getFirst())) {
-            return Optional.of(orderedJobs.remove());
+        return removeJob(isEligible.and(job -> !job.runsLast())).or(() -> removeJob(isEligible));
+    }
+
+    private Optional<Job> removeJob(Predicate<Job> isEligible) {
+        Optional<Job> orderedJob = orderedJobs.stream().filter(isEligible).findFirst();
+        if (orderedJob.isPresent()) {
+            orderedJobs.remove(orderedJob.get());
+            return orderedJob;
         }
         return streamGroups(isEligible)
                 .max(Comparator.comparing((Group group) -> group.jobs.getFirst().traced())
@@ -96,6 +104,7 @@ final class JobQueue {
         return groups.computeIfAbsent(
                 new Kind(
                         job.traced(),
+                        job.runsLast(),
                         experiment.workflow(),
                         experiment.precondition(),
                         experiment.injections().stream().map(Injection::action).toList(),

@@ -6,6 +6,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.experiment.scheduler.JobSource;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.WorkflowShape;
@@ -18,12 +19,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class CellPoolTest {
     private final List<FakeMember> cells = new ArrayList<>();
+    private final RestagingQueue restagings = new RestagingQueue();
     private boolean isStartable = true;
     private boolean isReusable = true;
     private CountDownLatch concurrentJobs = new CountDownLatch(0);
@@ -32,6 +35,7 @@ class CellPoolTest {
 
     private final class FakeMember implements ExperimentCell {
         final AtomicInteger jobCount = new AtomicInteger();
+        final AtomicInteger restagedCount = new AtomicInteger();
         volatile boolean isStopped;
 
         @Override
@@ -39,6 +43,12 @@ class CellPoolTest {
             concurrentJobs.countDown();
             Waits.runBlocking(concurrentJobs::await);
             jobCount.incrementAndGet();
+            return new JobResult(job, ExperimentAttempt.Status.LANDED, null, Duration.ofSeconds(1));
+        }
+
+        @Override
+        public JobResult restageJob(Job job) {
+            restagedCount.incrementAndGet();
             return new JobResult(job, ExperimentAttempt.Status.LANDED, null, Duration.ofSeconds(1));
         }
 
@@ -103,6 +113,22 @@ class CellPoolTest {
         assertThat(cells).hasSize(8).allMatch(cell -> cell.jobCount.get() == 0);
     }
 
+    @Test
+    void shouldRestageJobsWithoutRestartsAndWithoutReportingThem() {
+        restagings.planJobs(Stream.of(ActionKind.PAUSE_HOST, ActionKind.RESET_CONNECTIONS)
+                .map(action -> new RestagingQueue.Outcome(
+                        RestagingQueueTest.createExperiment(action), ExperimentAttempt.Status.LANDED, true))
+                .toList());
+
+        runJobs(1, 3);
+
+        assertThat(cells).singleElement().satisfies(cell -> {
+            assertThat(cell.jobCount).hasValue(3);
+            assertThat(cell.restagedCount).hasValue(2);
+        });
+        assertThat(unfinishedCount).isZero();
+    }
+
     private void runJobs(int maxCellCount, int jobCount) {
         queuedCount = jobCount;
         unfinishedCount = jobCount;
@@ -120,6 +146,7 @@ class CellPoolTest {
                     tasks);
             pool.startPool();
             pool.runJobs(List.of());
+            pool.restageJobs(restagings);
         }
     }
 

@@ -42,6 +42,11 @@ class ClockCellsTest {
         }
 
         @Override
+        public JobResult restageJob(Job job) {
+            throw new AssertionError("a clock cell restages no job");
+        }
+
+        @Override
         public boolean isReusable() {
             return actions.stream().noneMatch(ActionKind::isClockJump);
         }

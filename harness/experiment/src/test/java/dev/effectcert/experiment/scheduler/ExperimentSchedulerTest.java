@@ -13,6 +13,7 @@ import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.ScenarioCatalog;
+import dev.effectcert.plan.experiment.SurvivedFaults;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +145,10 @@ class ExperimentSchedulerTest {
     @Test
     void shouldRunScenariosInEveryProfileAndTraceOnlyForExperiments() {
         List<Scenario> scenarios = ScenarioCatalog.listScenarios(MANIFEST, 2);
-        List<Experiment> expected = scenarios.stream().map(Scenario::experiment).toList();
+        List<Experiment> expected = scenarios.stream()
+                .map(Scenario::experiment)
+                .sorted(Comparator.comparing(SurvivedFaults::runsLast))
+                .toList();
         ScriptedRun quick = new ScriptedRun(Profiles.load(Profiles.QUICK), null, scenarios);
 
         assertThat(quick.finishRun(0)).containsExactlyElementsOf(expected);
@@ -323,6 +328,7 @@ class ExperimentSchedulerTest {
         Trace trace = new Trace(Enumerator.listBases(MANIFEST, 1).getFirst(), POINTS, true, false);
         Experiment experiment = Enumerator.listRequired(MANIFEST, trace).stream()
                 .filter(single -> single.injections().getFirst().point().equals(POINTS.getFirst()))
+                .filter(single -> !SurvivedFaults.runsLast(single))
                 .findFirst()
                 .orElseThrow();
         ScriptedRun late = new ScriptedRun(THOROUGH, null, List.of(new Scenario("optional", experiment, false)));
@@ -361,6 +367,13 @@ class ExperimentSchedulerTest {
         late.advanceAgent(2, List.of(new JobResult(new Job(experiment, false), Status.LAB_NOISE, null, Duration.ZERO)));
 
         assertThat(Collections.frequency(late.finishRun(2), experiment)).isEqualTo(2);
+    }
+
+    @Test
+    void shouldRunFaultsThatCauseNoRestartAfterAllOthers() {
+        assertThat(listExpectedExperiments().stream().dropWhile(experiment -> !SurvivedFaults.runsLast(experiment)))
+                .isNotEmpty()
+                .allMatch(SurvivedFaults::runsLast);
     }
 
     @Test

@@ -107,6 +107,11 @@ final class CoverageChecker {
                 findings.accept(describeMiss(result, stop).withExperiment(result.id()));
             }
         }
+        for (ExperimentResult result : SurvivalCoverage.listMisses(results)) {
+            Finding miss = describeMiss(result, stop);
+            String message = "On hosts that kept running through the quiet window: " + miss.message();
+            findings.accept(new Finding(miss.reason(), null, message, miss.records()).withExperiment(result.id()));
+        }
     }
 
     private Optional<CellFailure> findCellFailure() {

@@ -37,7 +37,7 @@ final class JudgedCell {
     /**
      * A finding that names its cell and its experiment.
      *
-     * @param complexity the number of faults that may have contributed to it; highest if no experiment declared its workflow
+     * @param complexity the number of faults that may have contributed to it; highest if no experiment reproduces it
      */
     record RankedFinding(Requirement requirement, Finding finding, int complexity, Optional<Experiment> experiment) {}
 
@@ -147,7 +147,9 @@ final class JudgedCell {
                         .map(scenario -> nameScenario(finding, scenario))
                         .orElse(finding)
                         .withCell(cell.getCell(), experiment),
-                declarer.isEmpty() ? Integer.MAX_VALUE : faultCount,
+                declarer.isEmpty() || isRestartedBetweenExperiments(declaration, latest)
+                        ? Integer.MAX_VALUE
+                        : faultCount,
                 declarer.map(ExperimentAttempt::experiment)));
     }
 
@@ -161,6 +163,14 @@ final class JudgedCell {
                 .map(start -> Objects.requireNonNullElse(
                         deploymentResets.tailSet(start, false).floor(latest), start))
                 .flatMap(this::findLastStarted);
+    }
+
+    /** The replay of no single experiment includes the restart of a host with stale connections. */
+    private boolean isRestartedBetweenExperiments(RecordId declaration, RecordId latest) {
+        RecordId start = senderStartsByAttempt.get(latest);
+        return start != null
+                && start.compareTo(declaration) > 0
+                && findDeclarer(start).isEmpty();
     }
 
     private static Finding nameScenario(Finding finding, Scenario scenario) {

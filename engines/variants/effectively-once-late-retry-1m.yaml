@@ -1,0 +1,12 @@
+# Runs a step's body again 1 min after its completion write met a connection error, unless the host has restarted.
+name: effectively-once-late-retry-1m
+guarantee: effectively-once
+files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
+capabilities: [parallel-branches]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    late-retry-1m]
+  executors: 16
+services:
+  - {name: store, command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@store.args"], claimLink: true}
