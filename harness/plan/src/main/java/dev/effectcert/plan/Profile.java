@@ -110,8 +110,20 @@ public record Profile(
      *
      * @param stagedRounds how many times each scenario runs
      * @param minimumHits the minimum each of crashes, pauses and partitions that hit a step in flight
+     * @param scenarioFilter if present, only the scenarios whose name contains a match of this regular expression run
      */
-    public record Faults(int stagedRounds, int loadCrashes, int loadPauses, int loadPartitions, int minimumHits) {}
+    public record Faults(
+            int stagedRounds,
+            int loadCrashes,
+            int loadPauses,
+            int loadPartitions,
+            int minimumHits,
+            @Nullable String scenarioFilter) {
+        /** Creates a mix with every scenario. */
+        public Faults(int stagedRounds, int loadCrashes, int loadPauses, int loadPartitions, int minimumHits) {
+            this(stagedRounds, loadCrashes, loadPauses, loadPartitions, minimumHits, null);
+        }
+    }
 
     /**
      * The experiments on cells.

@@ -1,6 +1,7 @@
 package dev.effectcert.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -55,6 +56,7 @@ public final class ProfileStrength {
             Profile::timingBounds,
             profile -> profile.findExperiments().map(Profile.Experiments::samplePercent),
             profile -> profile.findExperiments().map(Profile.Experiments::filter),
+            profile -> Optional.ofNullable(profile.faults().scenarioFilter()),
             // More skew leaves most hosts idle.
             profile -> profile.load().hotKeySkew(),
             // An overloaded engine stalls, and a stall can explain a repeat.

@@ -3,10 +3,11 @@ package dev.effectcert.plan;
 import dev.effectcert.protocol.Limits;
 import dev.effectcert.protocol.config.FieldChecks;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the ranges of a profile's settings, and that its minimums can be reached. */
 final class ProfileValidator {
@@ -35,7 +36,7 @@ final class ProfileValidator {
         profile.findExperiments().ifPresent(experiments -> {
             checks.requireRange("experiments.pairsPerFault", experiments.pairsPerFault(), 0, 1000);
             checks.requireRange("experiments.samplePercent", experiments.samplePercent(), 1, 100);
-            Optional.ofNullable(experiments.filter()).ifPresent(this::validateFilter);
+            validateFilter("experiments.filter", experiments.filter());
         });
         validateWindows(profile.windows());
         validateTimingBounds(profile.timingBounds());
@@ -78,13 +79,14 @@ final class ProfileValidator {
         checks.requireRange("faults.loadPauses", faults.loadPauses(), 0, MAX_COUNT);
         checks.requireRange("faults.loadPartitions", faults.loadPartitions(), 0, MAX_COUNT);
         checks.requireRange("faults.minimumHits", faults.minimumHits(), 1, 2 * faults.stagedRounds());
+        validateFilter("faults.scenarioFilter", faults.scenarioFilter());
     }
 
-    private void validateFilter(String filter) {
+    private void validateFilter(String field, @Nullable String filter) {
         try {
-            Pattern.compile(filter);
+            Pattern.compile(Objects.requireNonNullElse(filter, ""));
         } catch (PatternSyntaxException e) {
-            checks.require(false, "experiments.filter", "is not a regular expression: " + e.getDescription());
+            checks.require(false, field, "is not a regular expression: " + e.getDescription());
         }
     }
 

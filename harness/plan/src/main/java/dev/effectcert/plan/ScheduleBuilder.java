@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +66,33 @@ public final class ScheduleBuilder {
 
     Schedule buildSchedule() {
         return buildSchedule(
-                ScenarioCatalog.listScenarios(manifest, profile.faults().stagedRounds()),
+                selectScenarios(),
                 (_, _) -> {},
                 profile.findExperiments().isPresent() && !manifest.services().isEmpty());
+    }
+
+    private List<Scenario> selectScenarios() {
+        List<Scenario> scenarios =
+                ScenarioCatalog.listScenarios(manifest, profile.faults().stagedRounds());
+        String filter = profile.faults().scenarioFilter();
+        if (filter == null) {
+            return scenarios;
+        }
+        Predicate<String> matcher = Pattern.compile(filter).asPredicate();
+        List<Scenario> selected = scenarios.stream()
+                .filter(scenario -> matcher.test(scenario.name()))
+                .toList();
+        if (selected.isEmpty()) {
+            throw new InvalidInputException(
+                    "faults.scenarioFilter: \"%s\" matches none of this engine's scenarios, which are %s"
+                            .formatted(
+                                    filter,
+                                    scenarios.stream()
+                                            .map(Scenario::name)
+                                            .distinct()
+                                            .toList()));
+        }
+        return selected;
     }
 
     /** A fault that ended near a timeout would leave it open whether that timeout had expired. */

@@ -44,6 +44,7 @@ class ProfileStrengthTest {
             false | workflows: 1900000
             false | experiments: {enabled: false}
             false | experiments: {filter: crash}
+            false | faults: {scenarioFilter: crash}
             true  | workflows: 100000, steps: 4000000
             false | workflows: 100000, steps: 4000000, hosts: 400, load: {offeredRate: 160000}
             false | workflows: 100000, steps: 4000000, hosts: 400, faults: {loadCrashes: 40, loadPauses: 40, loadPartitions: 40}
