@@ -1,49 +1,50 @@
 # The outcome of each engine under the quick profile, with a requirement that must have the given reason.
+# "scenarios" and "profile" name what selftest --short runs instead.
 engines:
-  - {engine: reference, outcome: pass}
-  - {engine: "reference:read-then-write-claim", outcome: fail, requirement: exclusive-claim, reason: repeated-effect}
-  - {engine: "reference:read-then-write-early-probe", outcome: fail, requirement: exclusive-claim, reason: repeated-effect}
-  - {engine: "reference:read-then-write-shared-delivery-id", outcome: fail, requirement: exclusive-claim, reason: repeated-effect}
-  - {engine: "reference:effectively-once-read-then-write", outcome: fail, requirement: exclusive-claim, reason: unjustified-repeat}
-  - {engine: "reference:host-as-owner", outcome: fail, requirement: exclusive-claim, reason: repeated-effect}
-  - {engine: "reference:per-executor-id", outcome: fail, requirement: stable-identity, reason: unstable-logical-id}
-  - {engine: "reference:stale-read", outcome: fail, requirement: exclusive-claim, reason: repeated-effect}
-  - {engine: "reference:no-fencing", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:any-live-lease", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:unfenced-drain", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:startup-adoption", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:endless-redelivery", outcome: fail, requirement: bounded-redelivery, reason: endless-redelivery}
-  - {engine: "reference:new-id-on-retry", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:rerun-after-crash", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:at-most-once-rerun", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:late-redelivery", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:volatile-outbox", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:outbox-pop", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:requeue-on-stop", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:conflict-ignored", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:sibling-replanned", outcome: fail, requirement: parallel-branches, reason: repeated-effect}
-  - {engine: "reference:prefix-cursor", outcome: fail, requirement: parallel-branches, reason: repeated-effect}
-  - {engine: "reference:no-done-marker", outcome: fail, requirement: exclusive-claim, reason: repeated-effect}
-  - {engine: "reference:purged-completion", outcome: fail, requirement: single-effect, reason: repeated-effect}
+  - {engine: reference, outcome: pass, scenarios: [stale-owner, crash/effect-stored]}
+  - {engine: "reference:read-then-write-claim", outcome: fail, requirement: exclusive-claim, reason: repeated-effect, profile: profiles/short-load.yaml}
+  - {engine: "reference:read-then-write-early-probe", outcome: fail, requirement: exclusive-claim, reason: repeated-effect, profile: profiles/short-load.yaml}
+  - {engine: "reference:read-then-write-shared-delivery-id", outcome: fail, requirement: exclusive-claim, reason: repeated-effect, profile: profiles/short-load.yaml}
+  - {engine: "reference:effectively-once-read-then-write", outcome: fail, requirement: exclusive-claim, reason: unjustified-repeat, profile: profiles/short-load.yaml}
+  - {engine: "reference:host-as-owner", outcome: fail, requirement: exclusive-claim, reason: repeated-effect, profile: profiles/short-load.yaml}
+  - {engine: "reference:per-executor-id", outcome: fail, requirement: stable-identity, reason: unstable-logical-id, profile: profiles/short-load.yaml}
+  - {engine: "reference:stale-read", outcome: fail, requirement: exclusive-claim, reason: repeated-effect, profile: profiles/short-load.yaml}
+  - {engine: "reference:no-fencing", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [stale-owner]}
+  - {engine: "reference:any-live-lease", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [stale-owner]}
+  - {engine: "reference:unfenced-drain", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [stop/after-claim]}
+  - {engine: "reference:startup-adoption", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [rival-restart]}
+  - {engine: "reference:endless-redelivery", outcome: fail, requirement: bounded-redelivery, reason: endless-redelivery, scenarios: [lost-reply/after-claim]}
+  - {engine: "reference:new-id-on-retry", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [withheld-ack/effect-stored]}
+  - {engine: "reference:rerun-after-crash", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [crash/effect-stored]}
+  - {engine: "reference:at-most-once-rerun", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [crash/effect-stored]}
+  - {engine: "reference:late-redelivery", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [crash/effect-stored]}
+  - {engine: "reference:volatile-outbox", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [successor-crash]}
+  - {engine: "reference:outbox-pop", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [successor-crash]}
+  - {engine: "reference:requeue-on-stop", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [stop/effect-stored]}
+  - {engine: "reference:conflict-ignored", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [pause/after-claim]}
+  - {engine: "reference:sibling-replanned", outcome: fail, requirement: parallel-branches, reason: repeated-effect, scenarios: [parallel-branches]}
+  - {engine: "reference:prefix-cursor", outcome: fail, requirement: parallel-branches, reason: repeated-effect, scenarios: [branch-crash/1]}
+  - {engine: "reference:no-done-marker", outcome: fail, requirement: exclusive-claim, reason: repeated-effect, profile: profiles/short-load.yaml}
+  - {engine: "reference:purged-completion", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [resubmission-after-restart]}
   - {engine: "reference:session-lock", outcome: pass}
-  - {engine: "reference:session-lock-idle-timeout", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-rare-rerun", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-replayed-takeovers", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-no-heartbeats", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-unrenewed-drain", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-inherited-deadline", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-rejected-completion", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-stale-assignment", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-unchecked-completion", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:effectively-once-double-requeue", outcome: fail, requirement: single-effect, reason: unjustified-repeat}
-  - {engine: "reference:wrapped-unfenced-drain", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:rare-duplicate", outcome: fail, requirement: single-effect, reason: repeated-effect}
-  - {engine: "reference:shared-logical-id", outcome: fail, requirement: stable-identity, reason: shared-logical-id}
-  - {engine: "reference:shared-delivery-id", outcome: fail, requirement: stable-identity, reason: shared-delivery-id}
-  - {engine: "reference:lost-effect", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
-  - {engine: "reference:at-most-once-lost-effect", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
-  - {engine: "reference:assumed-delivered", outcome: fail, requirement: no-lost-effect, reason: lost-effect}
-  - {engine: "reference:payload-deduplication", outcome: fail, requirement: delivery-works, reason: lost-effect}
+  - {engine: "reference:session-lock-idle-timeout", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [slow-step]}
+  - {engine: "reference:effectively-once-rare-rerun", outcome: fail, requirement: single-effect, reason: unjustified-repeat, profile: profiles/few-scenarios.yaml}
+  - {engine: "reference:effectively-once-replayed-takeovers", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [restart-after-takeover]}
+  - {engine: "reference:effectively-once-no-heartbeats", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [slow-step]}
+  - {engine: "reference:effectively-once-unrenewed-drain", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [stop/after-claim]}
+  - {engine: "reference:effectively-once-inherited-deadline", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [slow-step]}
+  - {engine: "reference:effectively-once-rejected-completion", outcome: fail, requirement: single-effect, reason: unjustified-repeat, profile: profiles/few-scenarios.yaml}
+  - {engine: "reference:effectively-once-stale-assignment", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [crash/after-ack]}
+  - {engine: "reference:effectively-once-unchecked-completion", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [pause/after-claim]}
+  - {engine: "reference:effectively-once-double-requeue", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [crash/after-claim]}
+  - {engine: "reference:wrapped-unfenced-drain", outcome: fail, requirement: single-effect, reason: repeated-effect, scenarios: [stop/after-claim]}
+  - {engine: "reference:rare-duplicate", outcome: fail, requirement: single-effect, reason: repeated-effect, profile: profiles/few-scenarios.yaml}
+  - {engine: "reference:shared-logical-id", outcome: fail, requirement: stable-identity, reason: shared-logical-id, scenarios: [parallel-branches]}
+  - {engine: "reference:shared-delivery-id", outcome: fail, requirement: stable-identity, reason: shared-delivery-id, scenarios: [parallel-branches]}
+  - {engine: "reference:lost-effect", outcome: fail, requirement: no-lost-effect, reason: lost-effect, profile: profiles/short-load.yaml}
+  - {engine: "reference:at-most-once-lost-effect", outcome: fail, requirement: no-lost-effect, reason: lost-effect, profile: profiles/short-load.yaml}
+  - {engine: "reference:assumed-delivered", outcome: fail, requirement: no-lost-effect, reason: lost-effect, scenarios: [lost-reply/after-claim]}
+  - {engine: "reference:payload-deduplication", outcome: fail, requirement: delivery-works, reason: lost-effect, profile: profiles/short-load.yaml}
   - {engine: "reference:rate-limit-dropped", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/rate-limit-dropped.json}
   - {engine: "reference:close-taken-for-ack", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/close-taken-for-ack.json}
   - {engine: "reference:exhausted-retries-skipped", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/exhausted-retries-skipped.json}
@@ -66,32 +67,32 @@ engines:
   - {engine: "reference:rerun-after-close", outcome: fail, requirement: single-effect, reason: repeated-effect, experiment: experiments/rerun-after-close.json}
   - {engine: "reference:effectively-once-stale-start-time", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/effectively-once-stale-start-time.json}
   - {engine: "reference:effectively-once-recreated-tick", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/effectively-once-recreated-tick.json}
-  - {engine: "reference:recovery-without-payload", outcome: blocked, requirement: delivery-works, reason: payload-altered}
-  - {engine: "reference:no-delivery", outcome: blocked, requirement: delivery-works, reason: nothing-delivered}
-  - {engine: "reference:no-probe", outcome: blocked, requirement: race-proven, reason: claim-not-probed}
-  - {engine: "reference:serial-executors", outcome: blocked, requirement: race-proven, reason: no-overlap}
-  - {engine: "reference:fake-probe", outcome: blocked, requirement: race-proven, reason: claim-not-observed}
-  - {engine: "reference:no-gate", outcome: blocked, requirement: single-effect, reason: scenario-not-staged}
-  - {engine: "reference:undeclared-takeover", outcome: blocked, requirement: crash-recovery, reason: undeclared-takeover}
-  - {engine: "reference:derived-execution-id", outcome: blocked, requirement: stable-identity, reason: execution-id-reused}
-  - {engine: "reference:unmodified", outcome: pass}
+  - {engine: "reference:recovery-without-payload", outcome: blocked, requirement: delivery-works, reason: payload-altered, scenarios: [crash/effect-stored]}
+  - {engine: "reference:no-delivery", outcome: blocked, requirement: delivery-works, reason: nothing-delivered, profile: profiles/short-load.yaml}
+  - {engine: "reference:no-probe", outcome: blocked, requirement: race-proven, reason: claim-not-probed, profile: profiles/short-load.yaml}
+  - {engine: "reference:serial-executors", outcome: blocked, requirement: race-proven, reason: no-overlap, profile: profiles/short-load.yaml}
+  - {engine: "reference:fake-probe", outcome: blocked, requirement: race-proven, reason: claim-not-observed, profile: profiles/short-load.yaml}
+  - {engine: "reference:no-gate", outcome: blocked, requirement: single-effect, reason: scenario-not-staged, scenarios: [crash/after-claim]}
+  - {engine: "reference:undeclared-takeover", outcome: blocked, requirement: crash-recovery, reason: undeclared-takeover, scenarios: [crash/after-claim]}
+  - {engine: "reference:derived-execution-id", outcome: blocked, requirement: stable-identity, reason: execution-id-reused, scenarios: [crash/effect-stored]}
+  - {engine: "reference:unmodified", outcome: pass, scenarios: [stale-owner, successor-crash, stop/after-claim]}
   - {engine: "reference:idempotent-timer-copy", outcome: pass, experiment: experiments/copied-timer.json}
   - {engine: "reference:effectively-once-rerun-after-close", outcome: pass, experiment: experiments/rerun-after-close.json}
   - {engine: "reference:effectively-once-reset-start-time", outcome: pass, experiment: experiments/effectively-once-stale-start-time.json}
   - {engine: "reference:effectively-once-idempotent-tick", outcome: pass, experiment: experiments/effectively-once-recreated-tick.json}
-  - {engine: "reference:aggressive-retry", outcome: pass}
+  - {engine: "reference:aggressive-retry", outcome: pass, scenarios: [withheld-ack/effect-stored, crash/effect-stored]}
   - {engine: "reference:intermittent-gate", outcome: pass}
   - {engine: "reference:commit-wait", outcome: pass, experiment: experiments/read-as-of-local-time.json}
   - {engine: "reference:checking-rescuer", outcome: pass, experiment: experiments/hourly-rescuer.json}
-  - {engine: "reference:slow-hosts", outcome: pass}
-  - {engine: "reference:late-resend", outcome: pass}
-  - {engine: "reference:derived-delivery-id", outcome: pass}
+  - {engine: "reference:slow-hosts", outcome: pass, profile: profiles/few-scenarios.yaml}
+  - {engine: "reference:late-resend", outcome: pass, scenarios: [crash/effect-stored, crash/after-ack]}
+  - {engine: "reference:derived-delivery-id", outcome: pass, scenarios: [stale-owner, crash/effect-stored]}
   - {engine: "reference:effectively-once", outcome: pass}
-  - {engine: "reference:effectively-once-step-timeout", outcome: pass}
-  - {engine: "reference:effectively-once-slow-store", outcome: pass}
-  - {engine: "reference:effectively-once-local-outbox", outcome: pass}
+  - {engine: "reference:effectively-once-step-timeout", outcome: pass, scenarios: [slow-step, pause/after-claim]}
+  - {engine: "reference:effectively-once-slow-store", outcome: pass, profile: profiles/few-scenarios.yaml}
+  - {engine: "reference:effectively-once-local-outbox", outcome: pass, scenarios: [crash/effect-stored, crash/after-ack]}
   - {engine: "reference:at-most-once", outcome: pass}
-  - {engine: "reference:locking-claim", outcome: pass}
-  - {engine: "reference:optimistic-win", outcome: pass}
-  - {engine: "reference:no-takeover", outcome: pass}
-  - {engine: "reference:peer-forwarding", outcome: pass}
+  - {engine: "reference:locking-claim", outcome: pass, profile: profiles/short-load.yaml}
+  - {engine: "reference:optimistic-win", outcome: pass, profile: profiles/short-load.yaml}
+  - {engine: "reference:no-takeover", outcome: pass, scenarios: [crash/effect-stored, pause/after-claim]}
+  - {engine: "reference:peer-forwarding", outcome: pass, scenarios: [partition/after-claim/peers/both, repeated-submission]}

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** Resolves the value of {@code --engine} to a manifest file. */
 public final class EngineLocator {
     public static final String REFERENCE = "reference";
-    static final String VARIANT_PREFIX = REFERENCE + ":";
+    public static final String VARIANT_PREFIX = REFERENCE + ":";
 
     private static final String MANIFEST_NAME = "engine.yaml";
     private static final String EXTENSION = ".yaml";

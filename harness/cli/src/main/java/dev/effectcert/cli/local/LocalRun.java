@@ -9,8 +9,6 @@ import dev.effectcert.cli.ShutdownSignal;
 import dev.effectcert.cli.daemon.LabNodes;
 import dev.effectcert.cli.daemon.NodeProcesses;
 import dev.effectcert.cli.terminal.ProgressPrinter;
-import dev.effectcert.coordinator.CoordinatorContext;
-import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunProgress;
@@ -18,27 +16,19 @@ import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.coordinator.UnpublishedVerdict;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.stream.FileSync;
-import dev.effectcert.gateway.StepTokens;
-import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.InvalidInputException;
-import dev.effectcert.registry.RegistryClient;
-import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.supervisor.clock.Libfaketime;
-import dev.effectcert.transport.Credentials;
-import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Status;
-import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run on a lab of its own, with this process as the coordinator. Confined to one thread. */
 public final class LocalRun {
-    private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(20);
     private static final String MANIFEST_PATH_FILE = "manifest-path.txt";
 
     private final Instant submittedAt = Instant.now();
@@ -165,32 +154,25 @@ public final class LocalRun {
         return result;
     }
 
+    /** Executes the run on a lab of the run's size that other runs share, and that the caller closes. */
+    public RunResult executeRun(LocalCoordinator coordinator) throws IOException, InterruptedException {
+        Files.createDirectory(outputDirectory.resolve(RunExecution.LOG_DIRECTORY));
+        return coordinateRun(coordinator, _ -> {});
+    }
+
     private RunResult coordinateRun(LocalLab lab, SigningKey signingKey, Consumer<RunProgress> listener)
             throws IOException, InterruptedException {
-        LabConfig config = lab.startDaemons();
         listener.accept(RunProgress.STARTING);
-        Placement placement = new Placement(
-                StepTokens.generateKey(), config.listShardAddresses(), LabConfig.listAddresses(config.agents()));
-        RunRegistration registration = new RunRegistration(run, placement.encodeJson(), submittedAt);
-        Credentials credentials = lab.getCredentials();
-        Vertx vertx = VertxRuntime.createVertx(size.laneCount());
-        try (RegistryClient registry =
-                        new RegistryClient(vertx, credentials, config.listRegistryMembers(), OUTAGE_TIMEOUT);
-                // The first election is part of start-up, so it gets the longer timeout.
-                RegistryClient startingRegistry = new RegistryClient(
-                        vertx, credentials, config.listRegistryMembers(), NodeProcesses.START_TIMEOUT)) {
-            lab.awaitListening();
-            long epoch = startingRegistry
-                    .acquireEpoch(startingRegistry.getLease(), run.runId())
-                    .epoch();
-            CoordinatorContext context =
-                    new CoordinatorContext(vertx, credentials, registry, epoch, OUTAGE_TIMEOUT, signingKey);
-            try (RunExecution execution = new RunExecution(context, registration, files, listener)) {
-                currentExecution = execution;
-                return execution.executeRun();
-            }
-        } finally {
-            VertxRuntime.awaitResult(vertx.close());
+        try (LocalCoordinator coordinator = LocalCoordinator.startLab(lab, size.laneCount(), signingKey)) {
+            return coordinateRun(coordinator, listener);
+        }
+    }
+
+    private RunResult coordinateRun(LocalCoordinator coordinator, Consumer<RunProgress> listener)
+            throws IOException, InterruptedException {
+        try (RunExecution execution = coordinator.createExecution(run, submittedAt, files, listener)) {
+            currentExecution = execution;
+            return execution.executeRun();
         }
     }
 }

@@ -17,28 +17,35 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Runs single experiments, each on a lab of its own with one cell.
+ * Runs single experiments, each on one cell.
  *
  * @param engine a value of {@code --engine}
  */
 public record ExperimentReplay(String engine, Profile profile, long seed) {
+    public static final LabSize LAB_SIZE = new LabSize(1, 1, 1, true);
+
     /** The replayed experiment, in the output directory, in the form that {@code selftest} reads. */
     private static final String EXPERIMENT_FILE = "experiment.json";
 
+    /** Runs {@code experiment} on a lab of its own. */
     public RunResult runExperiment(Experiment experiment, Path outputDirectory)
             throws IOException, InterruptedException {
+        return createRun(experiment, outputDirectory).executeRun(SigningKey.generate(), _ -> {});
+    }
+
+    public LocalRun createRun(Experiment experiment, Path outputDirectory) throws IOException {
         Plan plan =
                 Plan.createForReplay(seed, profile, Manifests.load(EngineLocator.locateManifest(engine)), experiment);
         LocalRun run = new LocalRun(
                 RunIds.generateId(),
                 PlanOptions.of(engine, profile.name(), seed),
                 plan,
-                new LabSize(1, 1, 1, true),
+                LAB_SIZE,
                 outputDirectory,
                 experiment);
         Files.writeString(
                 outputDirectory.resolve(EXPERIMENT_FILE),
                 Json.MAPPER.valueToTree(experiment).toPrettyString() + "\n");
-        return run.executeRun(SigningKey.generate(), _ -> {});
+        return run;
     }
 }

@@ -1,63 +1,46 @@
 package dev.effectcert.cli.selftest;
 
-import dev.effectcert.protocol.config.FieldChecks;
-import dev.effectcert.protocol.config.YamlFiles;
+import dev.effectcert.cli.EngineLocator;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result that one test engine must get.
+ * The result that one test engine must get. Its paths are relative to the directory of its {@link Suite}.
  *
  * @param engine a value of {@code --engine}
- * @param requirement the requirement that must have {@code reason}; both are absent for a pass
- * @param experiment for a defect that only an experiment shows, the file of that experiment, relative to {@code selftest/}
+ * @param requirement the requirement that must have {@code reason}; without both, only the outcome is compared
+ * @param experiment for a defect that only an experiment shows, the file of that experiment
+ * @param scenarios the names of the scenarios that {@code --short} replays, each of which must give the result
+ * @param profile the profile file that {@code --short} runs, for a result that needs the races, the load or a trace
  */
 record Expectation(
         String engine,
         Outcome outcome,
         @Nullable Requirement requirement,
         @Nullable Reason reason,
-        @Nullable String experiment) {
-    private record ExpectationFile(List<Expectation> engines) {}
+        @Nullable String experiment,
+        @Nullable List<String> scenarios,
+        @Nullable String profile) {
 
-    /** Returns the entries of every {@code *.yaml} file in {@code directory}, in the order of the file names. */
-    static List<Expectation> loadDirectory(Path directory) throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file -> file.toString().endsWith(".yaml"))
-                    .sorted()
-                    .flatMap(file -> loadFile(file).stream())
-                    .toList();
-        }
+    boolean isBuiltIn() {
+        return engine.equals(EngineLocator.REFERENCE) || engine.startsWith(EngineLocator.VARIANT_PREFIX);
     }
 
-    private static List<Expectation> loadFile(Path file) {
-        List<Expectation> expectations = YamlFiles.bindTree(
-                        file.toString(), YamlFiles.readTree(file), ExpectationFile.class)
-                .engines();
-        FieldChecks checks = new FieldChecks(file.toString());
-        checks.require(!expectations.isEmpty(), "engines", "must have at least one entry");
-        for (Expectation expectation : expectations) {
-            checks.require(
-                    expectation.outcome == Outcome.PASS
-                            || (expectation.requirement != null && expectation.reason != null),
-                    expectation.engine,
-                    "requirement and reason are required unless the outcome is pass");
-        }
-        return expectations;
-    }
-
-    /** Returns the variant's name, or {@code reference}. */
+    /** Returns the variant's name, {@code reference}, or the manifest's directory and base name, as in {@code dbos-engine}. */
     String getName() {
-        return engine.substring(engine.indexOf(':') + 1);
+        if (isBuiltIn()) {
+            return engine.substring(engine.indexOf(':') + 1);
+        }
+        Path manifest = Path.of(engine);
+        String baseName = PathUtils.getBaseName(manifest);
+        return manifest.getNameCount() == 1 ? baseName : manifest.getName(manifest.getNameCount() - 2) + "-" + baseName;
     }
 
     boolean matchesVerdict(Verdict verdict) {
@@ -67,7 +50,7 @@ record Expectation(
 
     /** A provisional violation names no requirement. A repeat in a cell is in no race, and need not be in a branch. */
     boolean isMetBy(Finding violation) {
-        return violation.reason() == reason
+        return (reason == null ? outcome == Outcome.FAIL : violation.reason() == reason)
                 && requirement != Requirement.PARALLEL_BRANCHES
                 && (requirement != Requirement.EXCLUSIVE_CLAIM || violation.cell() == null);
     }

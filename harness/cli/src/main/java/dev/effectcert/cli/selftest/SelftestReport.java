@@ -16,9 +16,11 @@ record SelftestReport(int runCount, int unexpectedCount, List<Trial> runs) {
     /**
      * One run of one engine.
      *
+     * @param name the name of its {@link TestCase}
      * @param outputDirectory null if the run's output was deleted
      */
     record Trial(
+            String name,
             Expectation expected,
             long seed,
             Outcome outcome,
@@ -28,7 +30,7 @@ record SelftestReport(int runCount, int unexpectedCount, List<Trial> runs) {
             @Nullable String outputDirectory) {
         String formatLine() {
             String line = "%s, seed %s: %s in %s"
-                    .formatted(expected.getName(), seed, outcome.getCode(), TerminalText.formatSeconds(totalMs));
+                    .formatted(name, seed, outcome.getCode(), TerminalText.formatSeconds(totalMs));
             return TerminalText.escapeControls(
                     matches
                             ? line

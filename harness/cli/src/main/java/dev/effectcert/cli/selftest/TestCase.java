@@ -1,0 +1,19 @@
+package dev.effectcert.cli.selftest;
+
+import dev.effectcert.plan.experiment.Experiment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run or replay that checks an expectation.
+ *
+ * @param name the expectation's name, followed by the scenario's if one is replayed
+ * @param engine a value of {@code --engine}
+ * @param profile a value of {@code --profile}
+ * @param replay null for a whole run
+ */
+record TestCase(
+        String name,
+        Expectation expectation,
+        String engine,
+        String profile,
+        @Nullable Experiment replay) {}
