@@ -39,7 +39,7 @@ class CoordinatorTakeoverTest {
     void shouldPublishOneVerdictWhenCoordinatorChangesInEveryStage() throws Exception {
         Path output = Files.createDirectory(directory.resolve("out"));
         try (DaemonLab lab = new DaemonLab(directory)) {
-            RunRegistration run = lab.createRegistration();
+            RunRegistration run = lab.createRegistration(DaemonLab.QUICK_PROFILE);
             RunExecution deposed = lab.takeOverRun(run, output, _ -> {});
             for (String stage : STAGES) {
                 crashInStage(lab, run, output, stage);

@@ -35,8 +35,10 @@ import java.util.stream.Stream;
 
 /** Three witness daemons and two agent daemons from a config file, for tests that act as the coordinator. */
 final class DaemonLab implements AutoCloseable {
+    private static final String NARROW_RACES = "races: {widths: {2: 1, 4: 1}}\n";
+    static final String QUICK_PROFILE = TestProfiles.QUICK + NARROW_RACES;
+
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(1);
-    private static final String PROFILE = "{extends: quick, races: {widths: {2: 1, 4: 1}}}";
     private static final Path ENGINE_DIRECTORY = CommandProcess.LAUNCHER.resolveSibling("engines/reference");
 
     private final Credentials credentials = Credentials.generateRandom();
@@ -70,13 +72,21 @@ final class DaemonLab implements AutoCloseable {
                 """.formatted(addresses.toArray()) + extraConfig);
         for (String node : List.of(
                 "witness --name w0", "witness --name w1", "witness --name w2", "agent --name a0", "agent --name a1")) {
-            daemons.add(CommandProcess.startCommand(directory, node + " --config lab.yaml"));
+            startDaemon(node);
         }
+    }
+
+    /** The daemons of a test end before C2 repays its processor time. */
+    private void startDaemon(String arguments) throws IOException {
+        List<String> command = new ArrayList<>(
+                List.of("EFFECTCERT_JAVA_OPTIONS=-XX:TieredStopAtLevel=1", CommandProcess.LAUNCHER.toString()));
+        command.addAll(List.of((arguments + " --config lab.yaml").split(" ")));
+        daemons.add(new CommandProcess(directory, command));
     }
 
     /** Describes a run of the reference engine whose races are narrow enough to give each agent a host group. */
     RunRegistration createRegistration() throws IOException {
-        return createRegistration(PROFILE);
+        return createRegistration(TestProfiles.readShortLoad() + NARROW_RACES);
     }
 
     RunRegistration createRegistration(String profileYaml) throws IOException {
@@ -167,7 +177,7 @@ final class DaemonLab implements AutoCloseable {
 
     /** The execution writes its results to the directory {@code out-RUN_ID}. */
     RunExecution createExecution(CoordinatorContext context, String runId, Path manifestFile) throws IOException {
-        return createExecution(context, createRegistration(runId, manifestFile, PROFILE), manifestFile);
+        return createExecution(context, createRegistration(runId, manifestFile, QUICK_PROFILE), manifestFile);
     }
 
     RunExecution createExecution(CoordinatorContext context, RunRegistration registration, Path manifestFile)
@@ -200,7 +210,7 @@ final class DaemonLab implements AutoCloseable {
     void restartSecondAgent() {
         daemons.removeLast().close();
         try {
-            daemons.add(CommandProcess.startCommand(directory, "agent --name a1 --config lab.yaml"));
+            startDaemon("agent --name a1");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

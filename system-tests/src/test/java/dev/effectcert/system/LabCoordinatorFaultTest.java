@@ -35,7 +35,7 @@ class LabCoordinatorFaultTest {
             String signal, String variant, Outcome expectedOutcome) throws Exception {
         try (LabFixture lab = new LabFixture(directory)) {
             lab.startNodes();
-            String runId = lab.submitVariant(variant);
+            String runId = lab.submitVariant(variant, TestProfiles.QUICK);
             for (String stage : STAGES) {
                 failOver(lab, lab.awaitStage(runId, stage), signal);
             }

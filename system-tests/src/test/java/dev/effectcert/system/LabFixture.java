@@ -185,10 +185,18 @@ final class LabFixture implements AutoCloseable {
     }
 
     String submitVariant(String variant) throws Exception {
+        return submitVariant(variant, TestProfiles.readShortLoad());
+    }
+
+    String submitVariant(String variant, String profileYaml) throws Exception {
         Build build =
                 client.uploadBuild(CommandProcess.LAUNCHER.resolveSibling("engines/variants/" + variant + ".yaml"));
         return client.submitRun(new RunRequest(
-                        build.buildId(), "quick", null, 7L, UUID.randomUUID().toString()))
+                        build.buildId(),
+                        null,
+                        profileYaml,
+                        7L,
+                        UUID.randomUUID().toString()))
                 .runId();
     }
 

@@ -28,7 +28,7 @@ class LabWitnessFaultTest {
     void shouldPassWhileOneWitnessNodeAtATimeFails() throws Exception {
         try (LabFixture lab = new LabFixture(directory)) {
             lab.startNodes();
-            String runId = lab.submitVariant("unmodified");
+            String runId = lab.submitVariant("unmodified", TestProfiles.QUICK);
 
             lab.awaitStage(runId, "controls");
             lab.killNode("witness-0");
@@ -63,7 +63,7 @@ class LabWitnessFaultTest {
     void shouldKeepAcksAndVerdictWhenAllWitnessNodesAreKilled() throws Exception {
         try (LabFixture lab = new LabFixture(directory)) {
             lab.startNodes();
-            String runId = lab.submitVariant("unmodified");
+            String runId = lab.submitVariant("unmodified", TestProfiles.QUICK);
             lab.awaitStage(runId, "load");
             restartWitnesses(lab);
 
