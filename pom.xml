@@ -43,6 +43,8 @@
     <!-- Reproducible jars keep an engine's build digest stable across builds. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
+    <!-- Most test JVMs end before C2 repays its processor time. -->
+    <testJitOptions>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</testJitOptions>
     <skipSystemTests>false</skipSystemTests>
   </properties>
 
@@ -296,7 +298,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/sun.nio.ch=ALL-UNNAMED ${testJitOptions}</argLine>
             <!-- The launcher runs the harness in this locale, which decides how file names are decoded. -->
             <environmentVariables>
               <LC_ALL>C.UTF-8</LC_ALL>
@@ -421,16 +423,17 @@
         </plugins>
       </build>
     </profile>
-    <!-- scripts/test runs the next two together, so this one must not write to the classes that the other runs. -->
+    <!-- scripts/test runs this beside scripts/build, so it has its own build directory. -->
     <profile>
       <id>unit-tests</id>
       <properties>
         <skipSystemTests>true</skipSystemTests>
-        <!-- One JVM for every 8 cores, and at least one. The modules form a chain, so few of them run together. -->
+        <buildName>unit-tests</buildName>
+        <!-- One JVM for every 8 cores, and at least one. -->
         <forkCount>0.125C</forkCount>
       </properties>
       <build>
-        <directory>${maven.multiModuleProjectDirectory}/target/unit-tests/${project.artifactId}</directory>
+        <directory>${maven.multiModuleProjectDirectory}/target/${buildName}/${project.artifactId}</directory>
       </build>
     </profile>
     <profile>
@@ -439,6 +442,27 @@
         <!-- The module system-tests overrides this. -->
         <skipTests>true</skipTests>
       </properties>
+    </profile>
+    <!-- Tests the classes of an earlier test-compile. It writes none, so several Maven processes can share them. -->
+    <profile>
+      <id>precompiled</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
   </profiles>
 </project>

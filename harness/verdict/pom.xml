@@ -10,6 +10,11 @@
   <artifactId>effectcert-verdict</artifactId>
   <description>Judges evidence against a plan.</description>
 
+  <properties>
+    <!-- The simulations run long enough for C2. -->
+    <testJitOptions/>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.effectcert</groupId>
