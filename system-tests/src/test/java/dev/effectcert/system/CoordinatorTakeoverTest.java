@@ -139,7 +139,7 @@ class CoordinatorTakeoverTest {
         Path output = Files.createDirectory(directory.resolve("out"));
         try (DaemonLab lab = new DaemonLab(directory)) {
             RunRegistration run = lab.createRegistration();
-            crashInStage(lab, run, output, "races");
+            crashInStage(lab, run, output, "services");
             RunExecution cancelled = lab.takeOverRun(run, output, createCrashingListener("aborting"));
             cancelled.cancelRun();
             assertThatThrownBy(cancelled::executeRun).hasMessage("crash in aborting");

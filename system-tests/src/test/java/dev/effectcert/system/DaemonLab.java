@@ -135,6 +135,17 @@ final class DaemonLab implements AutoCloseable {
         return new RunRegistration(registration.description(), relayed.encodeJson(), registration.submittedAt());
     }
 
+    /** Returns {@code registration} with a relay before the first agent, which forwards no tunnel during a partition. */
+    RunRegistration relayFirstAgent(RunRegistration registration, TunnelPartition partition) {
+        Placement direct = Placement.decodeJson(registration.coordinatorData());
+        Address relay = partition.startRelay(vertx, direct.agents().getFirst());
+        Placement relayed = new Placement(
+                direct.tokenKey(),
+                direct.shards(),
+                List.of(relay, direct.agents().getLast()));
+        return new RunRegistration(registration.description(), relayed.encodeJson(), registration.submittedAt());
+    }
+
     /** Acquires the next epoch, and returns its execution of {@code registration}. */
     RunExecution takeOverRun(RunRegistration registration, Path outputDirectory, Consumer<RunProgress> listener) {
         return new RunExecution(

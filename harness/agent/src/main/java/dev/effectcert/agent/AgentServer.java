@@ -21,9 +21,11 @@ import dev.effectcert.transport.JsonServer;
 import io.vertx.core.Vertx;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An agent daemon. It serves coordinators and the tunnels of other agents on one address, for any number of runs. */
@@ -32,19 +34,26 @@ public final class AgentServer implements AutoCloseable {
     private final Path dataDirectory;
     private final Isolation isolation;
     private final int maxCellsPerRun;
+    private final Function<String, Collection<String>> installedFiles;
     private final JsonServer server;
     private final JsonClient client;
     private final TunnelServer tunnels;
     private final RunTable runs = new RunTable();
 
-    /** Each run gets a subdirectory of {@code dataDirectory}. The server and the tunnels run on {@code vertx}. */
+    /**
+     * Each run gets a subdirectory of {@code dataDirectory}. The server and the tunnels run on {@code vertx}.
+     *
+     * @param installedFiles lists the files of the build that this agent installed for a run id, if it did
+     */
     public AgentServer(
             Vertx vertx,
             Credentials credentials,
             Address address,
             Path dataDirectory,
             Isolation isolation,
-            @Nullable Integer maxCellsPerRun) {
+            @Nullable Integer maxCellsPerRun,
+            Function<String, Collection<String>> installedFiles) {
+        this.installedFiles = installedFiles;
         this.maxCellsPerRun = Objects.requireNonNullElse(
                 maxCellsPerRun, CellCapacity.chooseMaxCellCount(Machine.CURRENT.getCoreCount()));
         this.isolation = isolation;
@@ -152,7 +161,9 @@ public final class AgentServer implements AutoCloseable {
             throw new HttpStatusException(
                     422, "buildDirectory " + assignment.buildDirectory() + " is not a directory on this agent");
         }
-        return new RunSession(assignment, runDirectory, isolation, maxCellsPerRun, credentials, client);
+        BuildInventory build = BuildInventory.listBuild(
+                assignment, installedFiles.apply(assignment.run().runId()));
+        return new RunSession(assignment, build, runDirectory, isolation, maxCellsPerRun, credentials, client);
     }
 
     /** A run from before this agent's restart has no session and no processes, but still has its logs. */

@@ -31,6 +31,7 @@ import dev.effectcert.supervisor.engine.EventLoopProbe;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.task.StartPolicy;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import dev.effectcert.transport.Credentials;
@@ -60,6 +61,7 @@ final class RunSession implements AutoCloseable {
     private static final int HOST_EVENT_LOOP_COUNT = 8;
 
     private final Assignment assignment;
+    private final BuildInventory build;
     private final RunContext context;
     private final Gateway gateway;
     private final TaskScope tasks = new TaskScope(this::recordFailure);
@@ -77,12 +79,14 @@ final class RunSession implements AutoCloseable {
 
     RunSession(
             Assignment assignment,
+            BuildInventory build,
             Path runDirectory,
             Isolation isolation,
             int maxCellCount,
             Credentials credentials,
             JsonClient tunnelClient) {
         this.assignment = assignment;
+        this.build = build;
         RunDescription run = assignment.run();
         RunShare share = new RunShare(
                 run,
@@ -120,7 +124,7 @@ final class RunSession implements AutoCloseable {
         gateway.listenInNetwork(sandbox.getNetwork());
         directory.getPrograms().setListener(gateway.getRecorder()::recordEvent);
         Vertx vertx = VertxRuntime.createVertx(HOST_EVENT_LOOP_COUNT, sandbox.getNetwork());
-        context = new RunContext(share, plan, gateway, tasks, vertx);
+        context = new RunContext(share, plan, gateway, tasks, vertx, createStartPolicy(plan));
         deployment = context.createMainDeployment(directory, sandbox);
         proxy = context.openProxy(deployment, tunnelClient, assignment.outageTimeout());
         faultLog = new FaultLog(gateway.getRecorder(), context.listOwnFaults());
@@ -147,6 +151,17 @@ final class RunSession implements AutoCloseable {
                 }
             });
         }
+    }
+
+    private StartPolicy createStartPolicy(Plan plan) {
+        return new StartRetries(
+                gateway.getRecorder()::getTimeNs,
+                Waits::sleepFor,
+                gateway::getLastStallNs,
+                build::requireFiles,
+                gateway.getRecorder()::recordEvent,
+                plan.getStallThreshold(),
+                assignment.outageTimeout());
     }
 
     Assignment getAssignment() {
@@ -218,6 +233,11 @@ final class RunSession implements AutoCloseable {
     }
 
     boolean prepareSeal() {
+        Optional<String> missingFile = build.describeMissingFile();
+        if (missingFile.isPresent() && !gateway.isSealPrepared()) {
+            failRun(missingFile.get());
+            return false;
+        }
         // A host that still hangs restarts the quiet window only once its stall is on record.
         runner.listHosts().forEach(Host::recordCurrentStall);
         return awaitWitness(gateway.prepareSeal());
@@ -246,6 +266,7 @@ final class RunSession implements AutoCloseable {
         if (harnessFailure != null) {
             context.recordEvent(new HarnessFailed(harnessFailure));
         }
+        build.describeMissingFile().ifPresent(this::failRun);
         faultLog.skipRemainingFaults();
         runner.listHosts().forEach(Host::recordCurrentStall);
         CompletableFuture<List<StreamSeal>> seals = gateway.forceSeal();

@@ -89,7 +89,13 @@ class AgentServerTest {
 
     private void startAgent() {
         AgentServer server = new AgentServer(
-                serverVertx, credentials, Address.ofLoopback(0), root.resolve("agent"), Isolation.DISABLED, null);
+                serverVertx,
+                credentials,
+                Address.ofLoopback(0),
+                root.resolve("agent"),
+                Isolation.DISABLED,
+                null,
+                _ -> List.of());
         resources.add(server);
         address = server.start();
     }

@@ -47,8 +47,10 @@ final class PhaseDriver {
         this.reporter = reporter;
     }
 
+    /** The run still heals and seals, since an abort would void each violation that rests on the absence of a record. */
     void cancelRun() {
         isCancelled = true;
+        skipRemainingWork();
     }
 
     boolean isCancelled() {
@@ -106,6 +108,10 @@ final class PhaseDriver {
         while (true) {
             List<Progress> progress = pollAgents();
             reporter.reportPhase(phase, progress, null);
+            if (isCancelled && progress.stream().allMatch(agent -> comparePhase(agent, Phase.CONTROLS) < 0)) {
+                // No workflow has been submitted, so there is nothing to heal or to prove.
+                throw new RunAbortedException(RunAbortedException.CANCELLATION);
+            }
             if (isSkipRequested && !isSkipSent) {
                 agents.sendToAll(agent -> agent.getClient().skipRemainingWork());
                 isSkipSent = true;
@@ -159,6 +165,12 @@ final class PhaseDriver {
                     .map(Progress::livenessRemaining)
                     .reduce(plan.getQuietWindow().minus(accrued), BinaryOperator.maxBy(Duration::compareTo));
             reporter.reportPhase(Phase.QUIET, progress, remaining);
+            if (isCancelled && accrued.compareTo(agents.timeout()) >= 0) {
+                // Any stall is on record by now, and a profile's window must not keep a cancelled run on its agents.
+                throw new RunAbortedException(
+                        new Progress.Failure(Progress.Failure.Kind.CANCELLED, RunAbortedException.CANCELLATION),
+                        List.of());
+            }
             // Probes double the time that a stall can interrupt and waste.
             Duration extendedTimeout = progress.stream().anyMatch(Progress::quietExtended)
                     ? startTimeout.plus(plan.getQuietWindow().multipliedBy(2))
@@ -186,13 +198,6 @@ final class PhaseDriver {
     }
 
     private List<Progress> pollAgents() throws InterruptedException {
-        if (isCancelled) {
-            // An abort would void that violation, so the run must reach its seal.
-            if (!reporter.hasRefutableViolation()) {
-                throw new RunAbortedException("the run was cancelled");
-            }
-            skipRemainingWork();
-        }
         int hostAgentCount = (int) agents.agents().stream()
                 .filter(agent -> !cellAgents.isCellAgent().test(agent.getIndex()))
                 .count();

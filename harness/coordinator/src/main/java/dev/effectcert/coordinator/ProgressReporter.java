@@ -6,7 +6,6 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
-import dev.effectcert.verdict.result.ResultTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -44,11 +43,6 @@ final class ProgressReporter {
                 .estimateRemainingTime(phase, totals, System.nanoTime())
                 .orElse(quietRemaining);
         listener.accept(new RunProgress(selectStage(phase), totals, quietRemaining, remaining, violation, null));
-    }
-
-    /** Returns whether the reported violation counts only with complete evidence. */
-    boolean hasRefutableViolation() {
-        return violation != null && !ResultTable.PROVEN_BY_PRESENCE.contains(violation.reason());
     }
 
     /** Has no effect after {@link #reportPublished}. */

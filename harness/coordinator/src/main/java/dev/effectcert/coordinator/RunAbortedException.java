@@ -5,6 +5,8 @@ import java.util.List;
 
 /** The run cannot reach its quiet window, so its evidence must be sealed as it is. */
 final class RunAbortedException extends RuntimeException {
+    static final String CANCELLATION = "the run was cancelled";
+
     private final Progress.Failure failure;
     private final transient List<Integer> agents;
 

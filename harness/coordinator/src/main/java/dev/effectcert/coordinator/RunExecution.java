@@ -97,7 +97,7 @@ public final class RunExecution implements AutoCloseable {
         driver = new PhaseDriver(plan, new CellAgents(agents, run::isCellAgent, sealer::fenceStreams), reporter);
     }
 
-    /** Aborts the run unless it is sealed. Its evidence is still judged, and the verdict is never a pass. */
+    /** Skips the remaining work. The evidence is still sealed and judged, and gives {@code fail} or {@code runner_blocked}. */
     public void cancelRun() {
         driver.cancelRun();
     }
@@ -161,8 +161,8 @@ public final class RunExecution implements AutoCloseable {
         reporter.reportStage("publishing");
         files.saveEvidence(evidence);
         timer.finishStep("archive");
-        if (verdict.outcome() == Outcome.PASS && (files.isCancelled() || driver.isCancelled())) {
-            verdict = UnjudgedVerdict.createCancelled(verdict);
+        if (files.isCancelled() || driver.isCancelled()) {
+            verdict = UnjudgedVerdict.applyCancellation(verdict);
         }
         registry.publishVerdict(
                 context.epoch(),

@@ -80,7 +80,7 @@ record RunSealer(
                 return;
             }
             if (files.isCancelled()) {
-                throw new RunAbortedException("the run was cancelled");
+                throw new RunAbortedException(RunAbortedException.CANCELLATION);
             }
             if (System.nanoTime() - deadlineNs > 0) {
                 List<Integer> lateAgents = IntStream.range(0, buildDirectories.size())

@@ -12,8 +12,6 @@ import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.supervisor.task.Waits;
 import dev.effectcert.transport.HttpStatusException;
-import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -176,7 +173,7 @@ class PhaseDriverTest {
     }
 
     @Test
-    void shouldAbortWhenCancelled() {
+    void shouldAbortWhenCancelledBeforeAnyWorkflow() {
         PhaseDriver driver = createDriver();
         driver.cancelRun();
 
@@ -184,27 +181,31 @@ class PhaseDriverTest {
     }
 
     @Test
-    void shouldAwaitQuietWhenCancelledAfterAnUnjustifiedRepeat() throws Exception {
-        assertThat(createCancellingDriver(Reason.UNJUSTIFIED_REPEAT).driveToSeal())
-                .hasSize(2);
+    void shouldHealAndSealWhenASuccessorIsCancelled() throws Exception {
+        for (FakeAgent agent : List.of(first, second)) {
+            agent.enterPhase(Phase.CONTROLS);
+        }
+        // The fake agents report one hour of quiet.
+        PhaseDriver driver = createDriver(Duration.ofHours(2));
+        driver.cancelRun();
+
+        assertThat(driver.driveToSeal()).hasSize(2);
         assertThat(List.of(first, second))
-                .allMatch(agent -> agent.phaseOfSkip != null && agent.enteredPhases.contains(Phase.QUIET));
+                .allMatch(agent -> agent.phaseOfSkip != null && agent.enteredPhases.contains(Phase.HEALING));
     }
 
     @Test
-    void shouldAbortWhenCancelledAfterAViolationThatNoRecordCanExcuse() {
-        assertAborted(createCancellingDriver(Reason.REPEATED_EFFECT), "cancelled");
-    }
+    void shouldEndTheQuietWindowOfACancelledRunAfterOutageTimeout() {
+        for (FakeAgent agent : List.of(first, second)) {
+            Phase.SEQUENCE.forEach(agent::enterPhase);
+        }
+        PhaseDriver driver = createDriver();
+        driver.cancelRun();
 
-    /** Returns a driver that is cancelled as soon as it has reported a violation with {@code reason}. */
-    private PhaseDriver createCancellingDriver(Reason reason) {
-        AtomicReference<PhaseDriver> driver = new AtomicReference<>();
-        ProgressReporter reporter = new ProgressReporter(
-                plan,
-                _ -> driver.get().cancelRun(),
-                (_, _, _) -> Optional.of(Finding.createForRun(reason, "A repeat.")));
-        driver.set(new PhaseDriver(plan, createAgents(Duration.ofMinutes(5)), reporter));
-        return driver.get();
+        assertThatThrownBy(driver::driveToSeal)
+                .isInstanceOfSatisfying(
+                        RunAbortedException.class,
+                        abort -> assertThat(abort.getFailure().kind()).isEqualTo(Progress.Failure.Kind.CANCELLED));
     }
 
     @Test

@@ -29,6 +29,9 @@ public interface Gateway extends DeploymentGateway {
     /** Returns the cause in the first {@code HarnessFailed} record. */
     Optional<String> findHarnessFailure();
 
+    /** Returns the time of the last record of a stall of the agent, its tunnels, its disk or the witness. */
+    long getLastStallNs();
+
     /** Plants canaries from now until the seal, and completes once one has passed through every shard. Idempotent. */
     CompletableFuture<Void> startCanaries();
 

@@ -150,6 +150,11 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
+    public long getLastStallNs() {
+        return sequencer.getLastStallNs();
+    }
+
+    @Override
     public void setHooks(GatewayHooks hooks) {
         mainTenant.setHooks(hooks);
     }

@@ -7,6 +7,7 @@ import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.LabStall;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
@@ -49,6 +50,7 @@ final class Sequencer {
     private long preparedQuietStartNs;
     private long nextSequence;
     private @Nullable String harnessFailure;
+    private long lastStallNs = Long.MIN_VALUE;
     private long attemptCount;
     private long deliveredStepCount;
     private long invalidRequestCount;
@@ -123,6 +125,10 @@ final class Sequencer {
 
     synchronized Optional<String> findHarnessFailure() {
         return Optional.ofNullable(harnessFailure);
+    }
+
+    synchronized long getLastStallNs() {
+        return lastStallNs;
     }
 
     synchronized GatewayCounters getCounters(long storageDelayMs) {
@@ -206,6 +212,9 @@ final class Sequencer {
         queue.accept(record);
         if (harnessFailure == null && record.event() instanceof HarnessFailed failed) {
             harnessFailure = failed.cause();
+        }
+        if (record.event() instanceof LabStall) {
+            lastStallNs = record.timeNs();
         }
     }
 

@@ -6,7 +6,6 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.protocol.UnsupportedVersionException;
 import dev.effectcert.verdict.Judge;
-import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -143,8 +142,7 @@ public final class RunVerifier {
             return UnjudgedVerdict.createAbandoned(evidence);
         }
         if (UnjudgedVerdict.isCancelled(stored)) {
-            Verdict judged = Judge.judgeEvidence(evidence);
-            return judged.outcome() == Outcome.PASS ? UnjudgedVerdict.createCancelled(judged) : judged;
+            return UnjudgedVerdict.applyCancellation(Judge.judgeEvidence(evidence));
         }
         // Evidence that exhausted the heap of several coordinators would probably exhaust this one too.
         return UnjudgedVerdict.isAbandoned(stored)

@@ -38,8 +38,15 @@ public final class UnjudgedVerdict {
                                 .formatted(evidence.getRun().harnessVersion(), Verdict.RULES_VERSION));
     }
 
-    /** Withdraws the results of {@code judged}, whose run was cancelled after its seal. Its counts and coverage remain true. */
-    public static Verdict createCancelled(Verdict judged) {
+    /** Returns the verdict of a cancelled run, in which a violation and a failure of the harness stand. */
+    public static Verdict applyCancellation(Verdict judged) {
+        return judged.outcome() == Outcome.PASS || judged.outcome() == Outcome.BLOCKED
+                ? createCancelled(judged)
+                : judged;
+    }
+
+    /** Withdraws the results of {@code judged}. Its counts and coverage remain true. */
+    static Verdict createCancelled(Verdict judged) {
         return new Verdict(
                 judged.formatVersion(),
                 judged.rulesVersion(),

@@ -6,14 +6,19 @@ import static dev.effectcert.verdict.Requirement.BOUNDED_REDELIVERY;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.RunEvent.StartFailed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A stall of the lab's disk and a backlog in the gateway are the lab's noise. */
 class LabStallTest {
@@ -70,6 +75,26 @@ class LabStallTest {
         script.history.removeEvents(WorkflowCompleted.class, event -> event.workflow() == workflow);
 
         assertThat(script.history.judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, false, 3000, HARNESS_STALLED",
+        "1, false, 900, ENGINE_NOT_STARTED",
+        "0, false, 3000, ENGINE_NOT_STARTED",
+        "0, true, 3000, HARNESS_STALLED"
+    })
+    void shouldChargeAFailedStartToAShortStallThatOverlapsIt(int agent, boolean isDisk, int endMs, Reason expected) {
+        long stallNs = MILLISECONDS.toNanos(600);
+        History history = History.create()
+                .addEvents(endMs, agent, isDisk ? new DiskStalled(stallNs) : new AgentStalled(stallNs))
+                .addEvents(
+                        7000,
+                        1,
+                        new StartFailed(MILLISECONDS.toNanos(6000)),
+                        new PhaseAbandoned(Phase.HOSTS, "host-4 was not ready"));
+
+        assertThat(history.judgeReasons()).containsEntry(Requirement.EVIDENCE_COMPLETE, expected);
     }
 
     @Test

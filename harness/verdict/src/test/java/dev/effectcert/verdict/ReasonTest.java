@@ -63,7 +63,6 @@ import static dev.effectcert.verdict.Requirement.RACE_PROVEN;
 import static dev.effectcert.verdict.Requirement.SINGLE_EFFECT;
 import static dev.effectcert.verdict.Requirement.STABLE_IDENTITY;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamId;
@@ -87,6 +86,8 @@ import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -111,19 +112,14 @@ class ReasonTest {
     private final History history = History.create(Guarantee.EFFECTIVELY_ONCE);
     private final int stepCount = history.plan.getStepCount();
 
-    /** The run is aborted like this if its coordinator has not yet seen the repeat, as just after a takeover. */
+    /** A cancelled run skips its remaining work, and may be sealed before its quiet window is full. */
     @Test
-    void knownIssueCancellationVoidsAnUnjustifiedRepeat() {
-        assertThat(repeatLoadStep(20).judgeRun().outcome()).isEqualTo(Outcome.FAIL);
+    void shouldKeepAnUnjustifiedRepeatOfACancelledRun() {
+        History cancelled = repeatLoadStep(20)
+                .addEvents(SEAL_MS - 1, 0, new RemainingWorkSkipped())
+                .removeEvents(PhaseStarted.class, start -> start.phase() == Phase.QUIET);
 
-        Outcome outcome = repeatLoadStep(20)
-                .addEvents(SEAL_MS - 1, 0, new HarnessFailed("the run was cancelled"))
-                .judgeRun()
-                .outcome();
-
-        assertThatThrownBy(() -> assertThat(outcome).isEqualTo(Outcome.FAIL))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining(Outcome.RUNNER_BLOCKED.toString());
+        assertThat(cancelled.judgeRun().outcome()).isEqualTo(Outcome.FAIL);
     }
 
     @ParameterizedTest

@@ -89,6 +89,8 @@ public record Progress(
             ENGINE_START,
             /** The engine exceeded a resource limit, and the agent has killed its processes. */
             LIMIT_EXCEEDED,
+            /** A cancelled run has healed its faults, and ends without the rest of its quiet window. */
+            CANCELLED,
             HARNESS
         }
     }

@@ -106,7 +106,7 @@ public final class LocalRun {
         return executeRun(signingKey, lab -> new NodeProcesses(lab, logDirectory, size.isSmall()), listener);
     }
 
-    /** Aborts the run if it has reached its agents. A listener may call this. */
+    /** Cancels the run if it has reached its agents. A listener may call this. */
     public void cancelRun() {
         if (currentExecution != null) {
             currentExecution.cancelRun();

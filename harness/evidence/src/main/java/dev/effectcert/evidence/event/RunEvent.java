@@ -10,7 +10,10 @@ public sealed interface RunEvent extends Event {
     /** The agent left out the rest of {@code phase}, because the engine had stopped making progress or bypassed the proxy. */
     record PhaseAbandoned(Phase phase, String cause) implements RunEvent {}
 
-    /** The agent starts no further work, because the evidence so far shows a violation. The run cannot pass. */
+    /** The agent has given up on a host or service, whose last round of starts took the {@code durationNs} before this record. */
+    record StartFailed(long durationNs) implements RunEvent {}
+
+    /** The agent starts no further work, because the run was cancelled or its evidence shows a violation. It cannot pass. */
     record RemainingWorkSkipped() implements RunEvent {}
 
     /** In bundle formats 1 and 2, recorded for each scenario that ran, spares included. */
@@ -23,10 +26,10 @@ public sealed interface RunEvent extends Event {
     record ClockMarker(long epoch, long sentNs, long agentNs, long receivedNs) implements RunEvent {}
 
     /** The gateway, the link proxy or its tunnels stalled during the {@code durationNs} before this record. */
-    record AgentStalled(long durationNs) implements RunEvent {}
+    record AgentStalled(long durationNs) implements RunEvent, LabStall {}
 
     /** A synchronous write to the disk of the engine's data has waited for the {@code durationNs} before this record. */
-    record DiskStalled(long durationNs) implements RunEvent {}
+    record DiskStalled(long durationNs) implements RunEvent, LabStall {}
 
     /** In the quiet phase, a probe of the deployment has been unanswered for the {@code durationNs} before this record. */
     record ProbeUnanswered(String probe, long durationNs) implements RunEvent {}
@@ -41,7 +44,7 @@ public sealed interface RunEvent extends Event {
     record HeldRequestsExcluded() implements RunEvent {}
 
     /** A lane's oldest record has waited {@code durationNs} for a majority of witness nodes, and is still waiting. */
-    record WitnessStalled(long durationNs) implements RunEvent {}
+    record WitnessStalled(long durationNs) implements RunEvent, LabStall {}
 
     /** Ack latency of the engine's attempts since the previous sample. It is plotted and never judged. */
     record LatencySample(long attemptCount, long medianNs, long p99Ns, long maxNs) implements RunEvent {}

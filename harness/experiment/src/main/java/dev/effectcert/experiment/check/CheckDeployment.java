@@ -19,6 +19,7 @@ import dev.effectcert.supervisor.engine.HostClient;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.task.StartPolicy;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
@@ -59,7 +60,8 @@ final class CheckDeployment implements AutoCloseable {
                 hooks,
                 (eventLoop, _) -> log.openWriter(eventLoop));
         gateway.listenInNetwork(sandbox.getNetwork());
-        context = new RunContext(share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx);
+        context = new RunContext(
+                share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx, StartPolicy.SINGLE_ROUND);
         deployment = context.createMainDeployment(directory, sandbox, HOSTS.size());
         proxy = context.openProxy(deployment, new JsonClient(vertx, credentials), Duration.ZERO);
     }

@@ -14,6 +14,7 @@ import dev.effectcert.proxy.monitor.ClaimShapes;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.task.StartPolicy;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.transport.JsonClient;
 import io.vertx.core.Vertx;
@@ -29,14 +30,17 @@ public record RunContext(
         Gateway gateway,
         TaskScope tasks,
         Vertx vertx,
+        StartPolicy startPolicy,
         @Nullable ClaimShapes claimShapes) {
-    public RunContext(RunShare share, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx) {
+    public RunContext(
+            RunShare share, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx, StartPolicy startPolicy) {
         this(
                 share,
                 plan,
                 gateway,
                 tasks,
                 vertx,
+                startPolicy,
                 plan.getManifest().hasConnectionOwnership() ? new ClaimShapes() : null);
     }
 
@@ -68,12 +72,14 @@ public record RunContext(
     }
 
     public EngineLauncher createLauncher(RunDirectory directory, Sandbox sandbox, int hostCount) {
-        return new EngineLauncher(
+        EngineLauncher launcher = new EngineLauncher(
                 share.buildDirectory(),
                 directory,
                 sandbox,
                 hostCount,
                 () -> ManifestSecrets.fromManifest(plan.getManifest()));
+        launcher.setStartPolicy(startPolicy);
+        return launcher;
     }
 
     public DeploymentContext describeDeployment(

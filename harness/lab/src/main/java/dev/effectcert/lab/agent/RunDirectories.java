@@ -54,6 +54,7 @@ public final class RunDirectories implements AutoCloseable {
     private final Path runsDirectory;
     private final ArchiveStore archives;
     private final Map<String, Installer> installers = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> installedFiles = new ConcurrentHashMap<>();
 
     public RunDirectories(Path dataDirectory, ArchiveStore archives) throws IOException {
         this.archives = archives;
@@ -70,6 +71,11 @@ public final class RunDirectories implements AutoCloseable {
     public void addRoutes(JsonServer server) {
         server.addRoute(INSTALL_BUILD, this::pollInstallation);
         server.addRoute(REMOVE_FILES, caller -> removeFiles(caller.runId()));
+    }
+
+    /** Is empty unless this process has installed the run's build. */
+    public Set<String> listInstalledFiles(String runId) {
+        return installedFiles.getOrDefault(runId, Set.of());
     }
 
     public Set<String> listRunIds() {
@@ -121,6 +127,7 @@ public final class RunDirectories implements AutoCloseable {
         if (!BuildDigest.matchesDigest(contents, build.buildDigest())) {
             throw new IOException("the extracted files have the digest " + BuildDigest.computeDigest(contents));
         }
+        installedFiles.put(request.caller().runId(), contents.listFilesAndLinks());
         return directory;
     }
 
@@ -141,6 +148,7 @@ public final class RunDirectories implements AutoCloseable {
 
     private Empty removeFiles(String runId) {
         stopInstaller(runId);
+        installedFiles.remove(runId);
         try {
             ScratchDirectory.deleteIfExists(buildsDirectory.resolve(runId));
             deleteEngineFiles(runsDirectory.resolve(runId));

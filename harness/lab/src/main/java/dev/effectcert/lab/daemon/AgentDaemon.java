@@ -54,7 +54,8 @@ public final class AgentDaemon {
                         lab.config().resolveListenAddress(node.address()),
                         runs.getRunsDirectory(),
                         isolation,
-                        node.maxCellsPerRun());
+                        node.maxCellsPerRun(),
+                        runs::listInstalledFiles);
                 WitnessProbes probes = new WitnessProbes(new JsonClient(vertx, credentials), lab.config());
                 DiskMonitor disk =
                         new DiskMonitor(directory, lab.config().limits().outageTimeout(), cause -> {

@@ -9,6 +9,7 @@ import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.task.StartPolicy;
 import dev.effectcert.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +37,7 @@ public final class EngineLauncher implements AutoCloseable {
     private final Supplier<ManifestSecrets> secretsFactory;
     private final Set<ProcessGroup> processes = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ProcessClocks clocks;
+    private volatile StartPolicy startPolicy = StartPolicy.SINGLE_ROUND;
     private volatile boolean closed;
 
     /** {@code secretsFactory} collects the secrets of the whole manifest, since any process can print any of them. */
@@ -50,6 +52,14 @@ public final class EngineLauncher implements AutoCloseable {
         this.buildDirectory = buildDirectory;
         this.runDirectory = runDirectory;
         this.hostCount = hostCount;
+    }
+
+    public void setStartPolicy(StartPolicy startPolicy) {
+        this.startPolicy = startPolicy;
+    }
+
+    StartPolicy getStartPolicy() {
+        return startPolicy;
     }
 
     public Network getNetwork() {

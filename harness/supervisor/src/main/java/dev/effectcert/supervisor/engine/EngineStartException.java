@@ -2,7 +2,7 @@ package dev.effectcert.supervisor.engine;
 
 /** A host or service did not start or stay running. This is the engine's failure, not the harness's. */
 public final class EngineStartException extends RuntimeException {
-    EngineStartException(String message) {
+    public EngineStartException(String message) {
         super(message);
     }
 }

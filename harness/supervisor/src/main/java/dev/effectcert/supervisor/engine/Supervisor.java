@@ -87,6 +87,11 @@ public abstract class Supervisor implements AutoCloseable {
      */
     public void restoreReadiness() {
         launcher.awaitImages();
+        launcher.getStartPolicy()
+                .runStart(this::startUntilReady, () -> getIncarnation().ensureExited());
+    }
+
+    private void startUntilReady() {
         Incarnation incarnation = current;
         for (int attempt = 1; ; attempt++) {
             if (incarnation == null || incarnation.hasExited()) {

@@ -1,54 +1,75 @@
 package dev.effectcert.verdict.result;
 
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.LabStall;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
+import dev.effectcert.evidence.event.RunEvent.StartFailed;
 import dev.effectcert.evidence.event.RunEvent.WitnessStalled;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Finds a stall of the harness that is long enough to expire one of its own waits for the engine. */
+/** Finds a stall of the harness that can have expired one of its own waits for the engine. */
 final class HarnessStalls {
     private record Stall(Recorded<?> record, String action, long durationNs) {}
 
     private HarnessStalls() {}
 
     static Optional<Finding> findLongStall(RunHistory history) {
-        long thresholdNs = history.run().profile().windows().barrierTimeout().toNanos();
+        long shortestWaitNs = Collections.min(List.of(
+                        history.run().profile().windows().barrierTimeout(),
+                        history.plan().getProgressTimeout(),
+                        history.plan().getDrainDeadline()))
+                .toNanos();
+        // No finding of a dropped agent can block the run.
+        List<Recorded<StartFailed>> failedStarts = history.log().listEvents(StartFailed.class).stream()
+                .filter(start -> !history.isDropped(start.getAgent()))
+                .toList();
         return Stream.of(
-                        history.log().listEvents(WitnessStalled.class).stream()
-                                .map(stall -> new Stall(
-                                        stall,
-                                        "waited for the witness",
-                                        stall.event().durationNs())),
-                        history.log().listEvents(AgentStalled.class).stream()
-                                .map(stall -> new Stall(
-                                        stall, "stalled", stall.event().durationNs())),
-                        history.log().listEvents(DiskStalled.class).stream()
-                                .map(stall -> new Stall(
-                                        stall,
-                                        "waited for its disk",
-                                        stall.event().durationNs())))
+                        streamStalls(history, WitnessStalled.class, "waited for the witness"),
+                        streamStalls(history, AgentStalled.class, "stalled"),
+                        streamStalls(history, DiskStalled.class, "waited for its disk"))
                 .flatMap(stalls -> stalls)
-                .filter(stall -> stall.durationNs() >= thresholdNs)
-                // No finding of a dropped agent can block the run.
                 .filter(stall -> !history.isDropped(stall.record().getAgent()))
+                .filter(stall -> stall.durationNs() >= shortestWaitNs
+                        || failedStarts.stream().anyMatch(start -> disturbsStart(history, stall, start)))
                 .findFirst()
-                .map(stall -> describeStall(stall.record(), stall.action(), stall.durationNs()));
+                .map(HarnessStalls::describeStall);
     }
 
-    private static Finding describeStall(Recorded<?> stall, String action, long durationNs) {
+    private static <E extends Event & LabStall> Stream<Stall> streamStalls(
+            RunHistory history, Class<E> type, String action) {
+        return history.log().listEvents(type).stream()
+                .map(record -> new Stall(record, action, record.event().durationNs()));
+    }
+
+    /** The disk of another agent can delay a service. Any other stall there shows as one of the tunnels to it. */
+    private static boolean disturbsStart(RunHistory history, Stall stall, Recorded<StartFailed> start) {
+        Recorded<?> record = stall.record();
+        TimeRange period = new TimeRange(record.timeNs() - stall.durationNs(), record.timeNs());
+        return (record.getAgent() == start.getAgent() || record.event() instanceof DiskStalled)
+                && history.clocks()
+                        .convertRange(period, record.getAgent(), start.getAgent())
+                        .overlapsRange(
+                                new TimeRange(start.timeNs() - start.event().durationNs(), start.timeNs()));
+    }
+
+    private static Finding describeStall(Stall stall) {
         return Finding.createForRun(
                 Reason.HARNESS_STALLED,
                 "Agent %s %s for at least %s ms."
                         .formatted(
-                                stall.getAgent(),
-                                action,
-                                Duration.ofNanos(durationNs).toMillis()),
-                stall.id());
+                                stall.record().getAgent(),
+                                stall.action(),
+                                Duration.ofNanos(stall.durationNs()).toMillis()),
+                stall.record().id());
     }
 }
