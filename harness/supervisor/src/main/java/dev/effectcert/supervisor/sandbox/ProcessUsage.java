@@ -28,9 +28,10 @@ record ProcessUsage(Path procDirectory) {
                         .mapToLong(process -> sumStatusFields(process, RESIDENT_FIELDS))
                         .sum()
                 / KIB_PER_MIB;
-        if (upperBoundMib <= limitMib) {
-            return upperBoundMib;
-        }
+        return upperBoundMib <= limitMib ? upperBoundMib : measureExactMemoryMib();
+    }
+
+    long measureExactMemoryMib() {
         return listProcesses().mapToLong(ProcessUsage::measureProportionalKib).sum() / KIB_PER_MIB;
     }
 

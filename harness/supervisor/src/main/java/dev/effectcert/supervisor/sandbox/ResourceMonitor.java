@@ -18,6 +18,7 @@ final class ResourceMonitor {
     /** One more than the traversals of directories and threads, so that they never delay the measurement of memory. */
     private static final int THREAD_COUNT = 4;
 
+    private final ProcessUsage processes;
     private final List<Gauge> gauges;
     private final Map<String, Long> usagesByLimit = new ConcurrentHashMap<>();
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
@@ -26,6 +27,7 @@ final class ResourceMonitor {
     private record Gauge(String limitName, int limit, int intervalMs, LongSupplier usage) {}
 
     ResourceMonitor(ResourceLimits limits, SandboxPaths paths, ProcessUsage processes) {
+        this.processes = processes;
         gauges = List.of(
                 new Gauge(
                         "memoryMib",
@@ -83,8 +85,10 @@ final class ResourceMonitor {
                 .reduce(0, Math::max);
     }
 
-    long getMemoryMib() {
-        return getUsage("memoryMib");
+    /** Counts a shared page once, unlike the gauge. It traverses every page table, unless the gauge is below {@code minMib} too. */
+    long measureMemoryMib(long minMib) {
+        long upperBoundMib = getUsage("memoryMib");
+        return upperBoundMib < minMib ? upperBoundMib : processes.measureExactMemoryMib();
     }
 
     long getDataMib() {

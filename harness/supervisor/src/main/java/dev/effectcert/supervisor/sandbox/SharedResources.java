@@ -24,6 +24,8 @@ final class SharedResources {
     private final long reservedMemoryMib;
     private final Set<NamespaceSandbox> sandboxes = ConcurrentHashMap.newKeySet();
 
+    private record Usage(NamespaceSandbox sandbox, long mib) {}
+
     SharedResources(Machine machine, long reservedMemoryMib) {
         this.machine = machine;
         this.reservedMemoryMib = reservedMemoryMib;
@@ -39,13 +41,16 @@ final class SharedResources {
 
     /** The kernel would kill the largest process, which may belong to any run. */
     synchronized void checkMemory() {
-        findHeaviest(ResourceMonitor::getMemoryMib, reservedMemoryMib).ifPresent(sandbox -> {
-            long availableMib = machine.measureAvailableBytes() >> 20;
-            if (availableMib < reservedMemoryMib) {
-                sandbox.failRun("the machine has %d MiB of memory available, and this run used the most, %d MiB"
-                        .formatted(availableMib, sandbox.getMonitor().getMemoryMib()));
-            }
-        });
+        if (sandboxes.size() < 2) {
+            return;
+        }
+        long availableMib = machine.measureAvailableBytes() >> 20;
+        if (availableMib < reservedMemoryMib) {
+            findHeaviest(monitor -> monitor.measureMemoryMib(reservedMemoryMib), reservedMemoryMib)
+                    .ifPresent(heaviest -> heaviest.sandbox()
+                            .failRun("the machine has %d MiB of memory available, and this run used the most, %d MiB"
+                                    .formatted(availableMib, heaviest.mib())));
+        }
     }
 
     /** Even on half of the processors, busy loops delay every thread that the kernel places beside them. */
@@ -58,8 +63,9 @@ final class SharedResources {
     /** Returns whether it has restored {@code minFreeBytes} before any other run can have lacked space. */
     synchronized boolean reclaimDiskSpace(LongSupplier freeBytes, long minFreeBytes) {
         long initialBytes = freeBytes.getAsLong();
-        NamespaceSandbox sandbox =
-                findHeaviest(ResourceMonitor::getDataMib, minFreeBytes >> 20).orElse(null);
+        NamespaceSandbox sandbox = findHeaviest(ResourceMonitor::getDataMib, minFreeBytes >> 20)
+                .map(Usage::sandbox)
+                .orElse(null);
         if (sandbox == null || initialBytes >= minFreeBytes) {
             return false;
         }
@@ -77,10 +83,10 @@ final class SharedResources {
     }
 
     /** Returns empty if only one run is active, or if the heaviest uses below {@code minUsageMib}, which would free too little. */
-    private Optional<NamespaceSandbox> findHeaviest(ToLongFunction<ResourceMonitor> usageMib, long minUsageMib) {
-        ToLongFunction<NamespaceSandbox> usage = sandbox -> usageMib.applyAsLong(sandbox.getMonitor());
+    private Optional<Usage> findHeaviest(ToLongFunction<ResourceMonitor> usageMib, long minUsageMib) {
         return sandboxes.stream()
-                .max(Comparator.comparingLong(usage))
-                .filter(sandbox -> sandboxes.size() > 1 && usage.applyAsLong(sandbox) >= minUsageMib);
+                .map(sandbox -> new Usage(sandbox, usageMib.applyAsLong(sandbox.getMonitor())))
+                .max(Comparator.comparingLong(Usage::mib))
+                .filter(usage -> sandboxes.size() > 1 && usage.mib() >= minUsageMib);
     }
 }

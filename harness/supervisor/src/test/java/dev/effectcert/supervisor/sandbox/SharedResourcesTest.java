@@ -57,6 +57,21 @@ class SharedResourcesTest extends SandboxFixture {
         assertOnlyNeighborRuns();
     }
 
+    /** As with the buffers of PostgreSQL, each of the neighbor's 40 processes maps the same 5 MB. */
+    @Test
+    void shouldCountSharedMemoryOnceWhenItChoosesTheRunToStop() throws Exception {
+        neighbor.startScript(
+                "printf -v text %5000000s; for i in {1..40}; do (sleep 300; :) & done; touch $DATA/started; wait");
+        await().atMost(Duration.ofSeconds(50))
+                .until(() -> Files.exists(neighbor.root.resolve("data/process/started"))
+                        && ((NamespaceSandbox) neighbor.sandbox).getMonitor().measureMemoryMib(Long.MAX_VALUE) >= 190);
+
+        availableBytes.set(10 << 20);
+
+        assertThat(failure.get()).hasMessageContaining("10 MiB of memory available");
+        assertThat(neighbor.runScript("echo running")).isEqualTo("running\n");
+    }
+
     @Test
     void shouldStopABusyRunUnlessItIsAlone() throws Exception {
         resources.stopBusyRun((NamespaceSandbox) sandbox);
