@@ -8,6 +8,7 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.witness.reader.ShardClient;
+import dev.effectcert.witness.reader.StreamInspector;
 import dev.effectcert.witness.rpc.RemoteReplica;
 import dev.effectcert.witness.rpc.StreamKey;
 import dev.effectcert.witness.rpc.VertxScheduler;
@@ -20,7 +21,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -102,24 +102,14 @@ public final class WitnessClient {
                 .extendStream(run.runId(), chain, batchCount, sink);
     }
 
-    /**
-     * Returns whether each stream's shard exists, and holds its bytes up to the given count. Blocks.
-     *
-     * @throws IOException if that depends on a replica that does not respond
-     */
-    public boolean hasStreams(String runId, Map<StreamId, Long> byteCounts) throws IOException {
-        try (Connections connections = new Connections(vertx.getOrCreateContext())) {
-            for (Map.Entry<StreamId, Long> entry : byteCounts.entrySet()) {
-                int shard = entry.getKey().shard();
-                if (shard >= topology.getShardCount()
-                        || !connections
-                                .createClient(shard, Duration.ZERO)
-                                .hasStream(new StreamKey(runId, entry.getKey()), entry.getValue())) {
-                    return false;
-                }
-            }
-            return true;
-        }
+    /** Opens connections that all calls of the result share. */
+    public StreamInspector openInspector() {
+        Connections connections = new Connections(vertx.getOrCreateContext());
+        return new StreamInspector(
+                IntStream.range(0, topology.getShardCount())
+                        .mapToObj(shard -> connections.createClient(shard, Duration.ZERO))
+                        .toList(),
+                connections::close);
     }
 
     /** Irreversibly deletes the run's streams from every shard. Blocks. */

@@ -111,6 +111,11 @@ public final class Bundle implements EvidenceSource {
                 .toList();
     }
 
+    /** Lists where each stream's file ends. Reads no stream. */
+    public List<StreamSeal> listExportedEnds() {
+        return index.exported();
+    }
+
     public Path getStreamPath(StreamId stream) {
         return directory.resolve(BundleIndex.getFileName(stream));
     }

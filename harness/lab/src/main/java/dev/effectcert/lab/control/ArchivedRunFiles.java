@@ -11,13 +11,12 @@ import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.archive.ScratchDirectory;
-import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.lab.queue.RunArchives.Archive;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.lab.queue.StreamSizes;
-import dev.effectcert.lab.store.ArchiveKind;
 import dev.effectcert.lab.store.BundleStore;
+import dev.effectcert.lab.store.ReportArchive;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.transport.Address;
@@ -31,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.slf4j.Logger;
@@ -118,7 +118,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         }
         confirmReceipts();
         BundleStore.StoredBundle stored = lab.bundles().storeBundle(evidence, outputDirectory);
-        StreamSizes.storeSizes(lab.session(), evidence, stored.witnessSeals());
+        StreamSizes.storeSizes(lab.session(), spec.runId(), stored.witnessBytes());
         long byteCount = PathUtils.sizeOfDirectory(evidenceDirectory);
         lab.store().updateRun(spec.runId(), run -> run.withEvidence(new Archive(stored.archiveDigest(), byteCount)));
     }
@@ -148,7 +148,8 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
 
     @Override
     public void saveResults(RunResult result, List<String> missingLogs) throws IOException, InterruptedException {
-        Archive reports = new Archive(storeReports(), Files.size(scratch.resolve("reports.zip")));
+        ReportArchive reports =
+                ReportArchive.storeReports(lab.archives(), outputDirectory, scratch.resolve("reports.zip"));
         Verdict verdict = result.verdict();
         Optional<String> upgradeWarning = OutdatedVerdicts.findWarning(verdict, lab.harnessVersion());
         boolean needsRerun = upgradeWarning.isPresent()
@@ -161,8 +162,13 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
                 verdict,
                 result.abortCause(),
                 rerunId,
-                Stream.concat(upgradeWarning.stream(), missingLogs.stream()).toList());
-        lab.store().updateRun(spec.runId(), run -> run.withCompletion(reports, completion));
+                Stream.of(upgradeWarning.stream(), reports.findWarning().stream(), missingLogs.stream())
+                        .flatMap(Function.identity())
+                        .toList());
+        lab.store()
+                .updateRun(
+                        spec.runId(),
+                        run -> run.withCompletion(new Archive(reports.digest(), reports.byteCount()), completion));
         LOG.info(
                 "Run {} finished with the outcome {}",
                 spec.runId(),
@@ -188,11 +194,5 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         return lab.nodes().mayRespond(node)
                 || lab.store().getRun(spec.runId()).listShares().stream()
                         .anyMatch(share -> share.address().equals(node));
-    }
-
-    private String storeReports() throws IOException, InterruptedException {
-        Path archive = scratch.resolve("reports.zip");
-        ZipWriter.writeDirectory(outputDirectory, file -> !file.startsWith(evidenceDirectory), archive);
-        return lab.archives().storeFile(archive, ArchiveKind.RESULT);
     }
 }

@@ -9,13 +9,15 @@ import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StreamSizes;
 import dev.effectcert.lab.store.BundleStore;
 import dev.effectcert.registry.RegistryClient;
+import dev.effectcert.witness.reader.IntactRuns;
+import dev.effectcert.witness.reader.StreamInspector;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,7 +40,9 @@ final class EvidenceMonitor {
     private final BundleStore bundles;
     private final Set<String> incompleteRunIds = new ConcurrentSkipListSet<>();
     private volatile Set<String> missingDigests = Set.of();
-    private final Map<String, Map<StreamId, Long>> sizesByRunId = new ConcurrentHashMap<>();
+    // Both are guarded by this.
+    private final IntactRuns intactRuns = new IntactRuns();
+    private final Map<String, Map<StreamId, Long>> sizesByIncompleteRunId = new HashMap<>();
 
     EvidenceMonitor(RegistrySession session, RegistryClient registry, RunStore store, BundleStore bundles) {
         this.session = session;
@@ -67,32 +71,38 @@ final class EvidenceMonitor {
     }
 
     /**
-     * Compares every run with the shards.
+     * Compares with the shards each run of which they can have lost a part since its last check.
      *
      * @throws IOException if a replica that may hold a missing range does not respond
      */
-    void checkRuns() throws IOException {
-        sizesByRunId.keySet().removeIf(runId -> !needsEvidence(store.getRun(runId)));
+    synchronized void checkRuns() throws IOException {
+        sizesByIncompleteRunId.keySet().removeIf(runId -> !needsEvidence(store.getRun(runId)));
         missingDigests = bundles.archives()
                 .findMissingArchives(store.listRuns()
                         .filter(run -> run.completion() != null)
                         .flatMap(EvidenceMonitor::listExpectedArchives)
                         .collect(Collectors.toSet()));
-        for (RunRecord run :
-                store.listRuns().filter(EvidenceMonitor::needsEvidence).toList()) {
-            if (!isMissing(run.archives().evidence()) && hasEvidence(run)) {
-                incompleteRunIds.remove(run.getId());
-            } else if (needsEvidence(store.getRun(run.getId())) && incompleteRunIds.add(run.getId())) {
-                LOG.error("A witness shard lacks evidence of run {}; run \"effectcert lab recover\"", run.getId());
+        try (StreamInspector inspector = bundles.witness().openInspector()) {
+            intactRuns.forgetAffectedRuns(inspector);
+            for (RunRecord run :
+                    store.listRuns().filter(EvidenceMonitor::needsEvidence).toList()) {
+                if (!isMissing(run.archives().evidence())
+                        && (intactRuns.containsRun(run.getId()) || hasEvidence(run, inspector))) {
+                    intactRuns.addRun(run.getId());
+                    sizesByIncompleteRunId.remove(run.getId());
+                    incompleteRunIds.remove(run.getId());
+                } else if (needsEvidence(store.getRun(run.getId())) && incompleteRunIds.add(run.getId())) {
+                    LOG.error("A witness shard lacks evidence of run {}; run \"effectcert lab recover\"", run.getId());
+                }
             }
         }
     }
 
-    private boolean hasEvidence(RunRecord run) throws IOException {
-        Map<StreamId, Long> sizes = sizesByRunId.computeIfAbsent(
-                run.getId(), runId -> new ConcurrentHashMap<>(StreamSizes.loadSizes(session, registry, runId)));
+    private boolean hasEvidence(RunRecord run, StreamInspector inspector) throws IOException {
+        Map<StreamId, Long> sizes = sizesByIncompleteRunId.computeIfAbsent(
+                run.getId(), runId -> new HashMap<>(StreamSizes.loadSizes(session, registry, runId)));
         try {
-            if (sizes.isEmpty() || bundles.witness().hasStreams(run.getId(), sizes)) {
+            if (inspector.hasStreams(run.getId(), sizes)) {
                 return true;
             }
             if (incompleteRunIds.contains(run.getId())) {
@@ -102,7 +112,7 @@ final class EvidenceMonitor {
             return sizes.keySet()
                             .removeAll(
                                     bundles.listArchivedStreams(run.archives().getEvidenceArchiveDigest()))
-                    && bundles.witness().hasStreams(run.getId(), sizes);
+                    && inspector.hasStreams(run.getId(), sizes);
         } catch (IOException e) {
             throw new IOException("cannot check the evidence of run " + run.getId() + ": " + e.getMessage(), e);
         } catch (InterruptedException _) {

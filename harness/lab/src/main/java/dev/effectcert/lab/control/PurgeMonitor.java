@@ -3,6 +3,7 @@ package dev.effectcert.lab.control;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.transport.Address;
+import dev.effectcert.witness.reader.StreamInspector;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -28,19 +29,21 @@ final class PurgeMonitor {
         if (instanceIds.size() < witnesses.size() || instanceIds.equals(checkedInstanceIds)) {
             return;
         }
-        for (RunRecord run : lab.store().listRuns().toList()) {
-            if (run.archives().evidencePurged()
-                    && hasStream(run.getId())
-                    && lab.store().confirmPurge(run.getId())) {
-                lab.bundles().deleteStreams(run.getId());
+        try (StreamInspector inspector = lab.bundles().witness().openInspector()) {
+            for (RunRecord run : lab.store().listRuns().toList()) {
+                if (run.archives().evidencePurged()
+                        && hasStream(run.getId(), inspector)
+                        && lab.store().confirmPurge(run.getId())) {
+                    lab.bundles().deleteStreams(run.getId());
+                }
             }
         }
         checkedInstanceIds = instanceIds;
     }
 
-    private boolean hasStream(String runId) throws IOException {
+    private boolean hasStream(String runId, StreamInspector inspector) throws IOException {
         for (StreamSeal seal : lab.coordinator().registry().getSeals(runId).orElse(List.of())) {
-            if (seal.stream().shard() > 0 && lab.bundles().witness().hasStreams(runId, Map.of(seal.stream(), 1L))) {
+            if (seal.stream().shard() > 0 && inspector.hasStreams(runId, Map.of(seal.stream(), 1L))) {
                 return true;
             }
         }

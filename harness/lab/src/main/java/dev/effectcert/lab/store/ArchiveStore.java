@@ -13,6 +13,7 @@ import dev.effectcert.transport.NoResponseException;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.AsyncResult;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.file.AsyncFile;
 import io.vertx.core.file.OpenOptions;
@@ -20,6 +21,7 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +35,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -47,6 +52,7 @@ public final class ArchiveStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveStore.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(5);
     private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
     private final Vertx vertx;
@@ -71,16 +77,23 @@ public final class ArchiveStore implements AutoCloseable {
         // An existing copy proves nothing: it may be corrupt, or renamed without an fsync of its directory.
         BlockingQueue<Response<Void>> responses = callReplicas(replica -> uploadFile(replica, digest, file, kind));
         List<String> failures = new ArrayList<>();
+        int fullCount = 0;
         for (int storedCount = 0; storedCount <= replicas.size() / 2; ) {
             Response<Void> response = responses.take();
             if (response.result().succeeded()) {
                 storedCount++;
             } else {
+                if (response.result().cause() instanceof HttpStatusException refusal && refusal.getStatus() == 413) {
+                    fullCount++;
+                }
                 failures.add(
                         response.replica() + ": " + response.result().cause().getMessage());
             }
             if (failures.size() > replicas.size() / 2) {
-                throw new IOException("no majority of witness nodes stored archive " + digest + ": " + failures);
+                String message = "no majority of witness nodes stored archive " + digest + ": " + failures;
+                throw fullCount > replicas.size() / 2
+                        ? new InsufficientSpaceException(message)
+                        : new IOException(message);
             }
         }
         return digest;
@@ -253,19 +266,37 @@ public final class ArchiveStore implements AutoCloseable {
         if (byteCount < 0) {
             return Optional.of("it has no copy");
         }
+        // A write of an abandoned download may still be queued, and must not reach the new file.
+        Files.deleteIfExists(file);
         try {
             VertxRuntime.awaitResult(client.sendRequest(
                     replica,
                     HttpMethod.GET,
                     ArchiveReplica.CONTENT_PATH + digest,
                     computeTimeout(byteCount),
-                    request -> request.send()
-                            .compose(JsonClient::checkStatus)
-                            .compose(response -> HttpCall.writeStream(vertx, response, file))));
+                    request -> failIfStalled(
+                            request.send()
+                                    .compose(JsonClient::checkStatus)
+                                    .compose(response -> HttpCall.writeStream(vertx, response, file)),
+                            file.toFile()::length)));
         } catch (HttpStatusException | NoResponseException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
         return Sha256.digestFile(file).equals(digest) ? Optional.empty() : Optional.of("its copy is corrupt");
+    }
+
+    /** The timeout of a large transfer is too long to wait for a replica that has become silent. Call it on an event loop. */
+    private Future<Void> failIfStalled(Future<Void> transfer, LongSupplier receivedBytes) {
+        Promise<Void> result = Promise.promise();
+        AtomicLong previousBytes = new AtomicLong(-1);
+        long timerId = vertx.setPeriodic(STALL_CHECK_INTERVAL.toMillis(), _ -> {
+            long byteCount = receivedBytes.getAsLong();
+            if (previousBytes.getAndSet(byteCount) == byteCount) {
+                result.tryFail(new TimeoutException("no data arrived for " + STALL_CHECK_INTERVAL.toSeconds() + " s"));
+            }
+        });
+        transfer.onComplete(result::tryComplete, result::tryFail);
+        return result.future().andThen(_ -> vertx.cancelTimer(timerId));
     }
 
     private static Duration computeTimeout(long byteCount) {

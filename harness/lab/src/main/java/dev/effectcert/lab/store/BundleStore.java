@@ -4,28 +4,35 @@ import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.stream.Batch;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.archive.ZipWriter;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.witness.WitnessClient;
+import dev.effectcert.witness.reader.StreamInspector;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Keeps judged bundles on the witness nodes without storing a complete stream twice. Its writer closed such a stream, so
- * a majority holds every batch until the purge, and its seal fixes every byte. An archive holds the rest of the bundle:
- * the index, and each defective stream, which a second export might not reproduce, or that its shard has lost. Blocking and thread-safe.
+ * Keeps judged bundles on the witness nodes without storing a batch twice, so that a run whose evidence has filled their disks still
+ * fits. A majority holds every batch of a complete stream until the purge, and its seal fixes every byte. An archive holds the rest of
+ * the bundle: the index, the end of a defective stream that no majority holds, and any stream that its shard has lost. Blocking and thread-safe.
  */
 public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration timeout, Path scratchParent) {
-    /** {@code witnessSeals} are those of the streams that the archive leaves to the witness nodes. */
-    public record StoredBundle(String archiveDigest, List<StreamSeal> witnessSeals) {}
+    /** {@code witnessBytes} maps a stream to the number of its first bytes that the archive leaves to the witness nodes. */
+    public record StoredBundle(String archiveDigest, Map<StreamId, Long> witnessBytes) {}
 
     /** Stores {@code bundle}, the evidence in {@code outputDirectory}. */
     public StoredBundle storeBundle(Bundle bundle, Path outputDirectory) throws IOException, InterruptedException {
@@ -34,21 +41,58 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
             // The witness would restore other bytes than those that were judged.
             throw new IOException("the coordinator's copy of the evidence changed after the export: " + alterations);
         }
-        Path evidenceDirectory = outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY);
-        List<StreamSeal> witnessSeals = bundle.listCompleteSeals().stream()
-                .filter(seal -> isOnWitness(bundle, seal.stream()))
-                .toList();
-        Set<Path> completeStreams = witnessSeals.stream()
-                .map(seal -> bundle.getStreamPath(seal.stream()))
-                .collect(Collectors.toSet());
-        try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
+        try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent);
+                StreamInspector inspector = witness.openInspector()) {
+            Path copyDirectory =
+                    Files.createDirectories(scratch.resolve("files").resolve(RunExecution.EVIDENCE_DIRECTORY));
+            Map<StreamId, Long> witnessBytes = writeTails(bundle, inspector, copyDirectory);
+            for (StreamSeal seal : bundle.listCompleteSeals()) {
+                long byteCount = Files.size(bundle.getStreamPath(seal.stream()));
+                if (isOnWitness(bundle, seal.stream(), byteCount, inspector)) {
+                    witnessBytes.put(seal.stream(), byteCount);
+                }
+            }
+            Set<Path> omittedFiles =
+                    witnessBytes.keySet().stream().map(bundle::getStreamPath).collect(Collectors.toSet());
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(
+                    outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY), file -> !omittedFiles.contains(file))) {
+                for (Path file : files) {
+                    Files.copy(file, copyDirectory.resolve(file.getFileName()));
+                }
+            }
             Path archive = scratch.resolve("archive");
-            ZipWriter.writeDirectory(
-                    outputDirectory,
-                    file -> file.startsWith(evidenceDirectory) && !completeStreams.contains(file),
-                    archive);
-            return new StoredBundle(archives.storeFile(archive, ArchiveKind.RESULT), witnessSeals);
+            ZipWriter.writeDirectory(scratch.resolve("files"), _ -> true, archive);
+            return new StoredBundle(archives.storeFile(archive, ArchiveKind.RESULT), witnessBytes);
         }
+    }
+
+    /** Writes the tail of each defective stream whose start a majority holds, and returns the offsets of those tails. */
+    private static Map<StreamId, Long> writeTails(Bundle bundle, StreamInspector inspector, Path directory)
+            throws IOException {
+        Set<StreamId> defectiveStreams = new HashSet<>(bundle.getRun().listStreams());
+        bundle.listCompleteSeals().forEach(seal -> defectiveStreams.remove(seal.stream()));
+        Map<StreamId, Long> writerIds = new HashMap<>();
+        for (StreamId stream : defectiveStreams) {
+            try (InputStream input = Files.newInputStream(bundle.getStreamPath(stream))) {
+                Batch firstBatch = Batch.readBatch(input, 0);
+                if (firstBatch != null) {
+                    writerIds.put(stream, firstBatch.getWriterId());
+                }
+            }
+        }
+        String runId = bundle.getRun().runId();
+        Map<StreamId, Long> offsets = new HashMap<>();
+        for (Map.Entry<StreamId, Long> prefix :
+                inspector.measureReplicatedBytes(runId, writerIds).entrySet()) {
+            if (prefix.getValue() > 0) {
+                Path source = bundle.getStreamPath(prefix.getKey());
+                offsets.put(
+                        prefix.getKey(),
+                        new StreamTail(directory.resolve(source.getFileName()))
+                                .writeTail(source, runId, prefix.getKey(), prefix.getValue()));
+            }
+        }
+        return offsets;
     }
 
     /**
@@ -64,7 +108,7 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
         }
     }
 
-    /** Lists the streams that the archive supplies, which are none if no witness supplies the archive. */
+    /** Lists the streams that the archive supplies whole, which are none if no witness supplies the archive. */
     public List<StreamId> listArchivedStreams(String archiveDigest) throws InterruptedException {
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
             Bundle bundle = Bundle.open(extractBundle(archiveDigest, scratch));
@@ -88,10 +132,9 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
     }
 
     /** The export may have read a range before a restore of the shard, and then holds its only copy. */
-    private boolean isOnWitness(Bundle bundle, StreamId stream) {
+    private static boolean isOnWitness(Bundle bundle, StreamId stream, long byteCount, StreamInspector inspector) {
         try {
-            return witness.hasStreams(
-                    bundle.getRun().runId(), Map.of(stream, Files.size(bundle.getStreamPath(stream))));
+            return inspector.hasStreams(bundle.getRun().runId(), Map.of(stream, byteCount));
         } catch (IOException _) {
             return false;
         }
@@ -104,17 +147,22 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
                     "run %s has evidence on %s shards, but the lab's config has only %s; its operator must put the others back"
                             .formatted(bundle.getRun().runId(), bundle.getRun().shardCount(), witness.getShardCount()));
         }
-        List<StreamSeal> seals = bundle.listCompleteSeals().stream()
-                .filter(seal -> Files.notExists(bundle.getStreamPath(seal.stream())))
-                .toList();
+        List<StreamSeal> seals = new ArrayList<>();
+        for (StreamSeal end : bundle.listExportedEnds()) {
+            Path file = bundle.getStreamPath(end.stream());
+            if (Files.notExists(file)) {
+                seals.add(new StreamTail(file).readPrefixSeal().orElse(end));
+            }
+        }
         Bundle export = witness.exportBundle(bundle.getRun(), seals, exportDirectory, timeout);
-        List<StreamSeal> exportedSeals = export.listCompleteSeals();
+        Set<StreamSeal> exportedSeals = Set.copyOf(export.listExportedEnds());
         for (StreamSeal seal : seals) {
             if (!exportedSeals.contains(seal)) {
                 throw new MissingDataException("no witness node supplied all of stream " + seal.stream() + " of run "
                         + bundle.getRun().runId());
             }
             Files.move(export.getStreamPath(seal.stream()), bundle.getStreamPath(seal.stream()));
+            new StreamTail(bundle.getStreamPath(seal.stream())).mergeTail();
         }
     }
 }

@@ -3,7 +3,6 @@ package dev.effectcert.lab.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.LostWrite;
@@ -17,6 +16,7 @@ import dev.effectcert.lab.queue.StreamSizes;
 import dev.effectcert.lab.store.BundleStore;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.transport.Address;
+import dev.effectcert.transport.PortReservation;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessTopology;
@@ -27,6 +27,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,8 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EvidenceMonitorTest extends RegistryFixture {
     private static final RunDescription RUN = new RunDescription("run", "1", "sha256:0", 1, null, null, 1, 1, 2);
 
+    private final List<PortReservation> ports =
+            Stream.generate(PortReservation::reserve).limit(3).toList();
     private RegistrySession session;
-    private Bundle bundle;
 
     @TempDir
     Path directory;
@@ -46,15 +48,23 @@ class EvidenceMonitorTest extends RegistryFixture {
     void writeBundle() throws IOException {
         startRegistry(directory);
         session = openSession();
-        bundle = new BundleWriter(directory.resolve("output/evidence"), RUN).writeClosed(Map.of());
+        new BundleWriter(directory.resolve("output/evidence"), RUN).writeClosed(Map.of());
+    }
+
+    @AfterEach
+    void releaseWitnessPorts() {
+        ports.forEach(PortReservation::close);
     }
 
     @Test
     void shouldExpectTheStreamsOfTheLastAttemptToPublish() throws IOException {
-        StreamSizes.storeSizes(session, bundle, List.of());
+        StreamSizes.storeSizes(session, "run", Map.of());
         RegistrySession successor = openSession();
 
-        StreamSizes.storeSizes(successor, bundle, bundle.listCompleteSeals());
+        StreamSizes.storeSizes(
+                successor,
+                "run",
+                Map.of(RUN.listStreams().getFirst(), 65L, RUN.listStreams().getLast(), 65L));
 
         assertThat(StreamSizes.loadSizes(successor, registry, "run")).containsOnlyKeys(RUN.listStreams());
     }
@@ -67,8 +77,7 @@ class EvidenceMonitorTest extends RegistryFixture {
                 directory.resolve("output"),
                 file -> isArchived || !file.toString().endsWith(".stream"),
                 archive);
-        StreamSizes.storeSizes(
-                session, bundle, List.of(bundle.listCompleteSeals().getLast()));
+        StreamSizes.storeSizes(session, "run", Map.of(RUN.listStreams().getLast(), 65L));
         EvidenceMonitor monitor = finishRun(archives.storeFile(archive));
 
         monitor.checkRuns();
@@ -103,9 +112,9 @@ class EvidenceMonitorTest extends RegistryFixture {
                                 archive,
                                 new Completion(
                                         Instant.EPOCH, Outcome.PASS, false, "", "sha256:0", null, null, List.of())));
-        // The run's second shard is not in this topology, so no node is called.
-        WitnessTopology topology =
-                new WitnessTopology(Stream.of(1, 2, 3).map(Address::ofLoopback).toList());
+        // The run's second shard is not in this topology, and no witness node listens for the first.
+        WitnessTopology topology = new WitnessTopology(
+                ports.stream().map(port -> Address.ofLoopback(port.getPort())).toList());
         return new EvidenceMonitor(
                 session,
                 registry,

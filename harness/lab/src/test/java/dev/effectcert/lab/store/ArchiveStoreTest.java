@@ -1,7 +1,6 @@
 package dev.effectcert.lab.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -19,14 +18,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.ZipFile;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveStoreTest {
     private final Vertx vertx = VertxRuntime.createVertx(2);
@@ -169,16 +174,67 @@ class ArchiveStoreTest {
         assertThat(directory.resolve("fetched")).hasSameBinaryContentAs(source);
     }
 
-    /** An aborted run's archive includes its streams, and its verdict waits for that archive. */
-    @Test
-    void knownIssueResultThatExceedsTheSpaceThatEvidenceLeavesIsRefused() throws Exception {
-        usableBytes.set(64 << 20);
-        Files.write(source, new byte[41 << 20]);
+    @ParameterizedTest
+    @CsvSource({"100000, false", "2000000, true"})
+    void shouldStoreTheReportsWithoutLogsThatDoNotFit(int logBytes, boolean omitsLogs) throws Exception {
+        usableBytes.set(ArchiveKind.RESULT.getReservedBytes() + 1_000_000);
+        Path output = directory.resolve("output");
+        byte[] log = new byte[logBytes];
+        new Random(1).nextBytes(log);
+        Files.write(Files.createDirectories(output.resolve("logs")).resolve("host-0.log"), log);
+        Files.writeString(output.resolve("verdict.json"), "{}");
 
-        assertThatThrownBy(() -> assertThatCode(() -> store.storeFile(source, ArchiveKind.RESULT))
-                        .doesNotThrowAnyException())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("no majority");
+        ReportArchive reports = ReportArchive.storeReports(store, output, directory.resolve("reports.zip"));
+
+        store.fetchFile(reports.digest(), directory.resolve("fetched"));
+        try (ZipFile archive = new ZipFile(directory.resolve("fetched").toFile())) {
+            assertThat(archive.getEntry("verdict.json")).isNotNull();
+            assertThat(archive.getEntry("logs/host-0.log") == null).isEqualTo(omitsLogs);
+        }
+        assertThat(reports.findWarning().isPresent()).isEqualTo(omitsLogs);
+    }
+
+    @Test
+    void shouldNotTakeAnOutageForALackOfSpace() {
+        usableBytes.set(0);
+        servers.get(0).close();
+        servers.get(1).close();
+
+        assertThatThrownBy(() -> store.storeFile(source))
+                .hasMessageContaining("no majority")
+                .isNotInstanceOf(InsufficientSpaceException.class);
+    }
+
+    /** The silent replica declares 100 GiB, for which the download's own timeout is over a day. */
+    @Test
+    @Timeout(120)
+    void shouldLeaveAReplicaThatBecomesSilentDuringADownload() throws Exception {
+        String digest = storeOnAllReplicas();
+        CountDownLatch downloadStarted = new CountDownLatch(1);
+        long byteCount = 100L << 30;
+        try (JsonServer silent = new JsonServer(vertx, credentials, Address.ofLoopback(0));
+                JsonServer intact = new JsonServer(vertx, credentials, Address.ofLoopback(0))) {
+            silent.addRoute(ArchiveReplica.GET_SIZE, _ -> byteCount);
+            silent.getRouter().get(ArchiveReplica.CONTENT_PATH + digest).handler(routing -> {
+                routing.response()
+                        .putHeader("Content-Length", Long.toString(byteCount))
+                        .write("other content");
+                downloadStarted.countDown();
+            });
+            intact.addRoute(ArchiveReplica.GET_SIZE, _ -> {
+                await().until(() -> downloadStarted.getCount() == 0);
+                return source.toFile().length();
+            });
+            intact.getRouter()
+                    .get(ArchiveReplica.CONTENT_PATH + digest)
+                    .handler(routing -> routing.response().sendFile(source.toString()));
+
+            try (ArchiveStore client = new ArchiveStore(vertx, credentials, List.of(silent.start(), intact.start()))) {
+                client.fetchFile(digest, directory.resolve("fetched"));
+            }
+        }
+
+        assertThat(directory.resolve("fetched")).hasSameBinaryContentAs(source);
     }
 
     @Test

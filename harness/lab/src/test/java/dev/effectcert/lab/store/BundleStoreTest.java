@@ -7,9 +7,16 @@ import static org.awaitility.Awaitility.await;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.bundle.BundleWriter;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.RunEvent;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.stream.Batch;
+import dev.effectcert.evidence.stream.HashChain;
+import dev.effectcert.evidence.stream.RecordCodec;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.JsonServer;
@@ -18,6 +25,8 @@ import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessNode;
 import dev.effectcert.witness.WitnessTopology;
+import dev.effectcert.witness.rpc.RemoteReplica;
+import dev.effectcert.witness.rpc.StreamKey;
 import dev.effectcert.witness.rpc.VertxScheduler;
 import dev.effectcert.witness.writer.EvidenceWriter;
 import io.vertx.core.Context;
@@ -27,11 +36,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +62,10 @@ class BundleStoreTest {
     private final List<PortReservation> ports =
             Stream.generate(PortReservation::reserve).limit(3).toList();
     private final List<AutoCloseable> resources = new ArrayList<>(ports);
+    private final Credentials credentials = Credentials.generateRandom();
+    private final WitnessTopology topology = new WitnessTopology(
+            ports.stream().map(port -> Address.ofLoopback(port.getPort())).toList());
+    private final AtomicLong usableBytes = new AtomicLong(Long.MAX_VALUE);
     private BundleStore store;
     private Bundle bundle;
     private Path completeStream;
@@ -76,14 +95,69 @@ class BundleStoreTest {
     }
 
     @Test
-    void shouldArchiveOnlyDefectiveStreamsAndRestoreEveryFile() throws Exception {
+    void shouldArchiveNoStreamThatTheWitnessHoldsAndRestoreEveryFile() throws Exception {
         String digest = store.storeBundle(bundle, directory.resolve("judged")).archiveDigest();
         store.archives().fetchFile(digest, directory.resolve("archive"));
         try (ZipFile archive = new ZipFile(directory.resolve("archive").toFile())) {
-            assertThat(archive.stream().map(ZipEntry::getName).filter(name -> name.endsWith(".stream")))
-                    .containsExactly("evidence/agent1-lane0-shard0.stream");
+            assertThat(archive.stream().map(ZipEntry::getName)).noneMatch(name -> name.endsWith(".stream"));
+            assertThat(archive.getEntry("evidence/agent1-lane0-shard0.stream.tail")
+                            .getSize())
+                    .isZero();
         }
+        assertRestoresEveryFile(digest);
+    }
 
+    /** An aborted run's verdict waits for this archive. */
+    @Test
+    void shouldStoreAnAbortedRunWhoseEvidenceHasFilledTheDisks() throws Exception {
+        RunDescription run = new RunDescription("run-2", "1", "sha256:0", 1, null, null, 1, 1, 1);
+        StreamId stream = run.listStreams().getFirst();
+        HashChain chain = new HashChain(run.runId(), stream);
+        Random random = new Random(1);
+        VertxScheduler scheduler = new VertxScheduler(vertx.getOrCreateContext());
+        List<RemoteReplica> replicas = IntStream.range(0, 3)
+                .mapToObj(index -> new RemoteReplica(
+                        scheduler, credentials, topology.nodes().get(index), index))
+                .toList();
+        resources.addAll(replicas);
+        List<Batch> batches = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            // Random text does not compress below half of its size.
+            byte[] bytes = new byte[200_000];
+            random.nextBytes(bytes);
+            Attempt attempt = new Attempt(
+                    index, new Sender(0, 1), "L", "D", "E", HexFormat.of().formatHex(bytes));
+            batches.add(chain.createBatch(
+                    1, List.of(RecordCodec.encodeRecord(new EvidenceRecord(new RecordId(0, index), 0, attempt)))));
+        }
+        // The witness has lost the last batch since the export.
+        for (Batch batch : batches.subList(0, 7)) {
+            for (RemoteReplica replica : replicas) {
+                await().atMost(TIMEOUT)
+                        .ignoreExceptions()
+                        .until(() -> replica.appendBatch(new StreamKey(run.runId(), stream), batch)
+                                .get()
+                                .stored());
+            }
+        }
+        PathUtils.deleteDirectory(directory.resolve("judged"));
+        Bundle aborted = new BundleWriter(directory.resolve("judged/evidence"), run)
+                .writeSealed(List.of(chain.toSeal()), (exported, _, sink) -> {
+                    for (Batch batch : batches) {
+                        exported.verifyBatch(batch);
+                        sink.acceptBatch(batch);
+                    }
+                });
+        usableBytes.set(ArchiveKind.RESULT.getReservedBytes() + 500_000);
+
+        BundleStore.StoredBundle stored = store.storeBundle(aborted, directory.resolve("judged"));
+
+        assertThat(stored.witnessBytes())
+                .isEqualTo(Map.of(stream, batches.getLast().getOffset()));
+        assertRestoresEveryFile(stored.archiveDigest());
+    }
+
+    private void assertRestoresEveryFile(String digest) throws Exception {
         store.restoreBundle(digest, directory);
 
         String[] names = directory.resolve("judged/evidence").toFile().list();
@@ -118,7 +192,7 @@ class BundleStoreTest {
 
         BundleStore.StoredBundle stored = store.storeBundle(bundle, directory.resolve("judged"));
 
-        assertThat(stored.witnessSeals()).isEmpty();
+        assertThat(stored.witnessBytes()).isEmpty();
         assertThat(store.restoreBundle(stored.archiveDigest(), directory).findAlterations())
                 .isEmpty();
     }
@@ -133,15 +207,14 @@ class BundleStoreTest {
     }
 
     private BundleStore startShard() throws IOException {
-        Credentials credentials = Credentials.generateRandom();
-        WitnessTopology topology = new WitnessTopology(
-                ports.stream().map(port -> Address.ofLoopback(port.getPort())).toList());
+
         for (int index = 0; index < ports.size(); index++) {
             JsonServer server =
                     new JsonServer(vertx, credentials, topology.nodes().get(index));
             resources.add(
                     WitnessNode.start(vertx, credentials, server, topology, index, directory.resolve("node-" + index)));
-            resources.add(new ArchiveReplica(server, directory.resolve("archives-" + index), () -> true));
+            resources.add(
+                    new ArchiveReplica(server, directory.resolve("archives-" + index), () -> true, usableBytes::get));
             resources.add(server);
             server.start();
         }

@@ -35,6 +35,12 @@ final class Broadcast<T> {
         return true;
     }
 
+    void awaitAllCalls() throws InterruptedIOException {
+        while (!outstanding.isEmpty()) {
+            awaitNextCall();
+        }
+    }
+
     /** Does not block. */
     void collectEndedCalls() {
         outstanding.entrySet().removeIf(entry -> collectCall(entry.getKey(), entry.getValue()));

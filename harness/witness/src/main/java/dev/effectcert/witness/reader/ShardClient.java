@@ -3,7 +3,10 @@ package dev.effectcert.witness.reader;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.stream.BatchSink;
 import dev.effectcert.evidence.stream.HashChain;
+import dev.effectcert.witness.rpc.ByteRange;
 import dev.effectcert.witness.rpc.ByteRangeSet;
+import dev.effectcert.witness.rpc.Cursor;
+import dev.effectcert.witness.rpc.Losses;
 import dev.effectcert.witness.rpc.ReplicaApi;
 import dev.effectcert.witness.rpc.Scheduler;
 import dev.effectcert.witness.rpc.StreamKey;
@@ -11,9 +14,14 @@ import dev.effectcert.witness.rpc.StreamState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 
 /** Reads, recovers and deletes the streams of one shard. Calls block, and may run concurrently. */
 public final class ShardClient {
@@ -64,29 +72,89 @@ public final class ShardClient {
     }
 
     /**
-     * Returns whether the replicas together hold the stream's first {@code byteCount} bytes. It is not retried.
+     * Returns whether the replicas together hold each stream's first bytes, up to its entry of {@code byteCounts}. It is not retried.
      *
      * @throws IOException if a replica that failed may hold the missing ones
      */
-    public boolean hasStream(StreamKey key, long byteCount) throws IOException {
-        Broadcast<StreamState> states = new Broadcast<>(scheduler, replicas, replica -> replica.describeStream(key));
-        ByteRangeSet stored = new ByteRangeSet();
-        while (states.awaitNextCall()) {
-            states.getResponses().values().forEach(state -> state.ranges().forEach(stored::add));
-            if (stored.findGap(0) >= byteCount) {
-                return true;
+    public boolean hasStreams(Map<StreamKey, Long> byteCounts) throws IOException {
+        for (List<StreamKey> keys : splitKeys(byteCounts.keySet())) {
+            Broadcast<List<StreamState>> states =
+                    new Broadcast<>(scheduler, replicas, replica -> replica.describeStreams(keys));
+            boolean isStored = false;
+            while (!isStored && states.awaitNextCall()) {
+                Map<StreamKey, List<StreamState>> statesByKey = groupStates(states);
+                isStored = keys.stream()
+                        .allMatch(key -> measurePrefix(statesByKey.getOrDefault(key, List.of()), 1)
+                                >= byteCounts.getOrDefault(key, 0L));
+            }
+            if (!isStored && states.getResponses().size() < replicas.size()) {
+                throw new IOException("cannot describe the streams of run "
+                        + keys.getFirst().runId() + ": " + states.describeFailures());
+            }
+            if (!isStored) {
+                return false;
             }
         }
-        if (states.getResponses().size() < replicas.size()) {
-            throw new IOException("cannot describe stream " + key + ": " + states.describeFailures());
+        return true;
+    }
+
+    /** Returns how many of each stream's first bytes a majority holds from the writer in {@code writerIds}. A replica that fails counts as empty. */
+    public Map<StreamKey, Long> measureReplicatedBytes(Map<StreamKey, Long> writerIds) throws IOException {
+        Map<StreamKey, Long> byteCounts = new HashMap<>();
+        for (List<StreamKey> keys : splitKeys(writerIds.keySet())) {
+            Broadcast<List<StreamState>> states =
+                    new Broadcast<>(scheduler, replicas, replica -> replica.describeStreams(keys));
+            states.awaitAllCalls();
+            groupStates(states).forEach((key, copies) -> {
+                // A reader could not choose between the copies of two writers.
+                boolean hasOneWriter = copies.stream()
+                        .allMatch(copy -> copy.ranges().isEmpty()
+                                || copy.writerId() == writerIds.getOrDefault(key, StreamState.NO_WRITER));
+                byteCounts.put(key, hasOneWriter ? measurePrefix(copies, ReplicaApi.MAJORITY) : 0);
+            });
         }
-        return false;
+        return byteCounts;
+    }
+
+    /** Returns the response of each replica that gives one, by its index. {@code cursors} has the same keys, or fewer. */
+    public Map<Integer, Losses> listLosses(Map<Integer, Cursor> cursors) throws IOException {
+        Broadcast<Losses> losses = new Broadcast<>(
+                scheduler,
+                replicas,
+                replica -> replica.listLosses(cursors.getOrDefault(replicas.indexOf(replica), Cursor.START)));
+        losses.awaitAllCalls();
+        return losses.getResponses();
     }
 
     /** Deletes the run on a majority. The third replica learns of the deletion from its peers. */
     public void deleteRun(String runId) throws IOException {
         StreamKey.checkRunId(runId);
         callMajority("delete run " + runId, replica -> replica.deleteRun(runId));
+    }
+
+    private static List<List<StreamKey>> splitKeys(Collection<StreamKey> keys) {
+        return keys.stream()
+                .gather(Gatherers.windowFixed(ReplicaApi.MAX_LISTED_STREAMS))
+                .toList();
+    }
+
+    private static Map<StreamKey, List<StreamState>> groupStates(Broadcast<List<StreamState>> states) {
+        return states.getResponses().values().stream()
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(StreamState::key));
+    }
+
+    /** Returns the first offset that fewer than {@code copyCount} of {@code copies} hold. It is 0 or the end of a range. */
+    private static long measurePrefix(List<StreamState> copies, int copyCount) {
+        return LongStream.concat(
+                        LongStream.of(0),
+                        copies.stream().flatMap(copy -> copy.ranges().stream()).mapToLong(ByteRange::end))
+                .filter(offset -> copies.stream()
+                                .filter(copy -> copy.containsOffset(offset))
+                                .count()
+                        < copyCount)
+                .min()
+                .orElseThrow();
     }
 
     private <T> Collection<T> callMajority(String action, Function<ReplicaApi, CompletableFuture<T>> call)

@@ -1,8 +1,11 @@
 package dev.effectcert.witness.replica;
 
 import dev.effectcert.evidence.stream.Batch;
+import dev.effectcert.witness.rpc.Cursor;
 import dev.effectcert.witness.rpc.Futures;
 import dev.effectcert.witness.rpc.Inventory;
+import dev.effectcert.witness.rpc.InventoryRequest;
+import dev.effectcert.witness.rpc.InventoryResponse;
 import dev.effectcert.witness.rpc.ReplicaApi;
 import dev.effectcert.witness.rpc.Scheduler;
 import dev.effectcert.witness.rpc.StreamKey;
@@ -11,8 +14,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,10 +23,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Catch-up and repair from one peer: it repeatedly lists the peer's inventory, and copies the batches that this replica
+ * Catch-up and repair from one peer: it repeatedly lists the changes of the peer's inventory, and copies the batches that this replica
  * lacks, one read at a time. Owned by the replica's event loop.
  */
 final class PeerSync {
@@ -37,10 +39,17 @@ final class PeerSync {
     private final Set<StreamKey> streamsInTransfer;
     /** Streams of which this replica may have lost batches that the peer holds. */
     private final Set<StreamKey> staleStreams = new HashSet<>();
-    /** Streams that lost data after the latest inventory was requested, with the time of the loss. */
-    private final Map<StreamKey, Long> recentLossTimesNs = new HashMap<>();
+    /** Streams that lost data after their state was last requested, with the time of the loss. */
+    private final Map<StreamKey, Long> recentLossTimesNs = new LinkedHashMap<>();
 
-    private @Nullable Inventory inventory;
+    /** The peer's latest state of each stream of which this replica lacks batches or a durable fence. The others are forgotten. */
+    private final Map<StreamKey, StreamState> pendingStates = new LinkedHashMap<>();
+
+    private Cursor cursor = Cursor.START;
+    /** Whether {@link #pendingStates} reflects the peer's whole inventory at one time. */
+    private boolean isListingComplete;
+
+    private boolean hasInventory;
     private boolean behind;
     private long localTokenShare;
     private long peerTokenShare;
@@ -57,7 +66,7 @@ final class PeerSync {
 
     /** Tests whether the peer's fences, writers and tombstones have been merged since this process started. */
     boolean hasInventory() {
-        return inventory != null;
+        return hasInventory;
     }
 
     boolean isCaughtUp(StreamKey key) {
@@ -87,19 +96,45 @@ final class PeerSync {
 
     void startPass() {
         long requestNs = scheduler.getNanoTime();
+        List<StreamKey> lostKeys = recentLossTimesNs.keySet().stream()
+                .limit(ReplicaApi.MAX_LISTED_STREAMS)
+                .toList();
         Futures.addCallbacks(
-                peer.listInventory(localIndex, !hasInventory() || !recentLossTimesNs.isEmpty()),
+                peer.listInventory(
+                        new InventoryRequest(localIndex, !hasInventory || !lostKeys.isEmpty(), cursor, lostKeys)),
                 response -> {
-                    peerTokenShare = response.tokenShare();
-                    store.mergePeerInventory(response.inventory());
-                    if (inventory == null) {
-                        response.inventory().streams().forEach(state -> staleStreams.add(state.key()));
+                    lostKeys.forEach(key -> recentLossTimesNs.computeIfPresent(
+                            key, (_, lossNs) -> lossNs - requestNs < 0 ? null : lossNs));
+                    mergeResponse(response);
+                    if (isListingComplete) {
+                        copyNextGap(new ArrayDeque<>(updateProgress()));
+                    } else {
+                        scheduler.execute(this::startPass);
                     }
-                    inventory = response.inventory();
-                    recentLossTimesNs.values().removeIf(lossNs -> lossNs - requestNs < 0);
-                    copyNextGap(new ArrayDeque<>(updateProgress()));
                 },
                 _ -> finishPass(RETRY_INTERVAL));
+    }
+
+    private void mergeResponse(InventoryResponse response) {
+        if (response.cursor().instanceId() != cursor.instanceId()) {
+            // The peer may have another disk now, and lists all of it.
+            pendingStates.clear();
+        }
+        cursor = response.cursor();
+        isListingComplete = response.isComplete();
+        peerTokenShare = response.tokenShare();
+        store.mergePeerInventory(response.changes());
+        for (StreamState state : response.changes().streams()) {
+            if (isPending(state)) {
+                pendingStates.put(state.key(), state);
+            } else {
+                pendingStates.remove(state.key());
+            }
+        }
+        if (isListingComplete && !hasInventory) {
+            hasInventory = true;
+            staleStreams.addAll(pendingStates.keySet());
+        }
     }
 
     private void copyNextGap(Deque<StreamState> remaining) {
@@ -143,15 +178,20 @@ final class PeerSync {
     private void finishPass(Duration nextPassDelay) {
         // The other peer may have supplied what this one listed before it failed.
         updateProgress();
-        scheduler.scheduleTask(nextPassDelay, this::startPass);
+        scheduler.scheduleTask(nextPassDelay, () -> {
+            // Retries the fences that the disk failed to write.
+            store.mergePeerInventory(new Inventory(List.copyOf(pendingStates.values()), List.of()));
+            startPass();
+        });
     }
 
     /** Compares the store with the latest inventory, and returns the peer's streams that have batches to copy. */
     private List<StreamState> updateProgress() {
-        if (inventory == null) {
+        if (!isListingComplete) {
             return List.of();
         }
-        List<StreamState> incomplete = inventory.streams().stream()
+        pendingStates.values().removeIf(state -> !isPending(state));
+        List<StreamState> incomplete = pendingStates.values().stream()
                 .filter(state -> findMissingOffset(state).isPresent())
                 .toList();
         Set<StreamKey> unconfirmed = new HashSet<>(recentLossTimesNs.keySet());
@@ -159,6 +199,13 @@ final class PeerSync {
         staleStreams.retainAll(unconfirmed);
         behind = !incomplete.isEmpty();
         return incomplete;
+    }
+
+    private boolean isPending(StreamState state) {
+        return store.findStream(state.key())
+                .filter(stream -> stream.lacksFence(state)
+                        || stream.findMissingOffset(state).isPresent())
+                .isPresent();
     }
 
     private OptionalLong findMissingOffset(StreamState state) {

@@ -1,9 +1,12 @@
 package dev.effectcert.witness.replica;
 
 import dev.effectcert.evidence.stream.Batch;
+import dev.effectcert.witness.rpc.Cursor;
 import dev.effectcert.witness.rpc.Futures;
 import dev.effectcert.witness.rpc.Inventory;
+import dev.effectcert.witness.rpc.InventoryRequest;
 import dev.effectcert.witness.rpc.InventoryResponse;
+import dev.effectcert.witness.rpc.Losses;
 import dev.effectcert.witness.rpc.ReplicaApi;
 import dev.effectcert.witness.rpc.Scheduler;
 import dev.effectcert.witness.rpc.StreamKey;
@@ -19,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * One of a shard's three replicas, as a state machine that is owned by the scheduler's event loop.
@@ -41,7 +45,10 @@ public final class Replica implements ReplicaApi {
         this.random = random;
         this.shard = shard;
         this.disk = disk;
-        this.store = new StreamStore(disk, key -> peerSyncs.values().forEach(sync -> sync.markStale(key)));
+        this.store = new StreamStore(
+                disk,
+                new ChangeLog(random.nextLong()),
+                key -> peerSyncs.values().forEach(sync -> sync.markStale(key)));
         scrubber = new Scrubber(store, scheduler);
     }
 
@@ -122,9 +129,18 @@ public final class Replica implements ReplicaApi {
 
     @Override
     public CompletableFuture<StreamState> describeStream(StreamKey key) {
-        return CompletableFuture.completedFuture(store.findStream(key)
-                .map(StoredStream::getState)
-                .orElseGet(() -> new StreamState(key, StreamState.NO_WRITER, false, List.of())));
+        return CompletableFuture.completedFuture(store.describeStream(key));
+    }
+
+    @Override
+    public CompletableFuture<List<StreamState>> describeStreams(List<StreamKey> keys) {
+        return CompletableFuture.completedFuture(
+                keys.stream().map(store::describeStream).toList());
+    }
+
+    @Override
+    public CompletableFuture<Losses> listLosses(Cursor cursor) {
+        return CompletableFuture.completedFuture(store.getChanges().listLosses(cursor));
     }
 
     @Override
@@ -140,16 +156,21 @@ public final class Replica implements ReplicaApi {
     }
 
     @Override
-    public CompletableFuture<InventoryResponse> listInventory(int replicaIndex, boolean mayHaveLostData) {
-        PeerSync sync = peerSyncs.get(replicaIndex);
+    public CompletableFuture<InventoryResponse> listInventory(InventoryRequest request) {
+        PeerSync sync = peerSyncs.get(request.replicaIndex());
         if (sync == null) {
-            return refuseCall("replica " + replicaIndex + " is not a peer of this replica");
+            return refuseCall("replica " + request.replicaIndex() + " is not a peer of this replica");
         }
-        if (mayHaveLostData) {
+        if (request.mayHaveLostData()) {
             sync.replaceLocalTokenShare(random);
         }
-        return CompletableFuture.completedFuture(
-                new InventoryResponse(store.getInventory(), sync.getLocalTokenShare()));
+        ChangeLog.Page page = store.getChanges().readPage(request.cursor());
+        List<StreamState> states = Stream.concat(page.keys().stream(), request.lostKeys().stream())
+                .flatMap(key -> store.findStream(key).stream())
+                .map(StoredStream::getState)
+                .toList();
+        return CompletableFuture.completedFuture(new InventoryResponse(
+                new Inventory(states, page.deletedRuns()), page.cursor(), page.isLast(), sync.getLocalTokenShare()));
     }
 
     @Override

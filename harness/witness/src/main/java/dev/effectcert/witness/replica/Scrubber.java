@@ -17,11 +17,17 @@ final class Scrubber {
     // An operator waits for the first pass before taking down another node.
     private static final long FIRST_PASS_BYTES_PER_SECOND = 100 << 20;
 
+    // A read of a small stream costs about as much as this many more bytes.
+    private static final int READ_OVERHEAD_BYTES = 16 << 10;
+    private static final long FIRST_PASS_BYTES_PER_MS = FIRST_PASS_BYTES_PER_SECOND / 1000;
+
     private record Segment(StreamKey key, long start, long end) {}
 
     private final StreamStore store;
     private final Scheduler scheduler;
+    private final Deque<String> unreadRunIds = new ArrayDeque<>();
     private final Deque<Segment> unread = new ArrayDeque<>();
+    private long unpacedBytes;
     private boolean isFirstPass = true;
 
     Scrubber(StreamStore store, Scheduler scheduler) {
@@ -30,7 +36,7 @@ final class Scrubber {
     }
 
     void startScrubbing() {
-        listSegments();
+        unreadRunIds.addAll(store.listRunIds());
         readNextSegment();
     }
 
@@ -39,23 +45,37 @@ final class Scrubber {
         return isFirstPass;
     }
 
-    private void listSegments() {
-        for (StreamState state : store.getInventory().streams()) {
+    /** One run at a time, so that the event loop is never occupied with all that is stored. */
+    private void listSegments(String runId) {
+        for (StoredStream stream : store.listStreams(runId)) {
+            StreamState state = stream.getState();
             state.ranges().forEach(range -> unread.add(new Segment(state.key(), range.start(), range.end())));
         }
     }
 
     private void scheduleRead(int readByteCount) {
-        Duration delay = isFirstPass
-                ? Duration.ofMillis(1 + readByteCount * 1000L / FIRST_PASS_BYTES_PER_SECOND)
-                : READ_INTERVAL;
-        scheduler.scheduleTask(delay, this::readNextSegment);
+        if (!isFirstPass) {
+            scheduler.scheduleTask(READ_INTERVAL, this::readNextSegment);
+            return;
+        }
+        // A timer takes at least 1 ms, so several small reads share one.
+        unpacedBytes += readByteCount + READ_OVERHEAD_BYTES;
+        long delayMs = unpacedBytes / FIRST_PASS_BYTES_PER_MS;
+        unpacedBytes %= FIRST_PASS_BYTES_PER_MS;
+        if (delayMs > 0) {
+            scheduler.scheduleTask(Duration.ofMillis(delayMs), this::readNextSegment);
+        } else {
+            scheduler.execute(this::readNextSegment);
+        }
     }
 
     private void readNextSegment() {
+        while (unread.isEmpty() && !unreadRunIds.isEmpty()) {
+            listSegments(unreadRunIds.removeFirst());
+        }
         if (unread.isEmpty()) {
             isFirstPass = false;
-            listSegments();
+            unreadRunIds.addAll(store.listRunIds());
             scheduleRead(0);
             return;
         }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,18 +26,22 @@ final class StoredStream {
 
     private final StreamKey key;
     private final DiskExecutor disk;
-    private final Runnable onDataLoss;
+    private final ChangeLog changes;
+    private final Consumer<StreamKey> onDataLoss;
     private final ByteRangeSet durableRanges = new ByteRangeSet();
     private long writerId = StreamState.NO_WRITER;
     private long loadedEndOffset;
     private long closeEndOffset;
+    private long changeSequence = ChangeLog.NO_SEQUENCE;
+    private boolean discarded;
     private boolean fenced;
     private boolean fenceDurable;
     private boolean directoryEntryDurable;
     private boolean committing;
     private @Nullable Commit nextCommit;
 
-    StoredStream(StreamKey key, DiskExecutor disk, Runnable onDataLoss) {
+    StoredStream(StreamKey key, DiskExecutor disk, ChangeLog changes, Consumer<StreamKey> onDataLoss) {
+        this.changes = changes;
         this.key = key;
         this.disk = disk;
         this.onDataLoss = onDataLoss;
@@ -51,6 +56,7 @@ final class StoredStream {
             durableRanges.add(range);
             loadedEndOffset = range.end();
         }
+        recordChange();
     }
 
     StreamState getState() {
@@ -59,10 +65,17 @@ final class StoredStream {
 
     /** Adopts a peer's writer and fence. Two writers fence the stream, since either may have received acks. */
     void mergePeerState(StreamState peer) {
-        if ((!bindWriter(peer.writerId()) || peer.fenced()) && !fenceDurable) {
-            // After a disk failure the fence holds in memory, and the peer's next inventory retries the write.
+        bindWriter(peer.writerId());
+        if (lacksFence(peer)) {
+            // After a disk failure the fence holds in memory, and the next pass retries the write.
             var _ = fenceStream();
         }
+    }
+
+    /** Tests whether {@code peer}, which has been merged, requires a fence that is not durable yet. */
+    boolean lacksFence(StreamState peer) {
+        return !fenceDurable
+                && (peer.fenced() || (peer.writerId() != writerId && peer.writerId() != StreamState.NO_WRITER));
     }
 
     /** Returns the first offset that {@code peer} holds and this replica lacks. */
@@ -88,7 +101,17 @@ final class StoredStream {
 
     /** Completes once the fence and every append that preceded it are durable. */
     CompletableFuture<Boolean> fenceStream() {
-        fenced = true;
+        if (!fenced) {
+            fenced = true;
+            recordChange();
+        }
+        return commitBatches(List.of());
+    }
+
+    /** Removes the stream from the change log for good, and completes once no commit is in progress. */
+    CompletableFuture<Boolean> discardStream() {
+        discarded = true;
+        changes.removeEntry(changeSequence);
         return commitBatches(List.of());
     }
 
@@ -130,14 +153,24 @@ final class StoredStream {
                         range.end());
                 durableRanges.remove(range);
                 directoryEntryDurable = false;
-                onDataLoss.run();
+                recordChange();
+                changes.recordLoss(key.runId());
+                onDataLoss.accept(key);
             }
         });
     }
 
+    /** Follows every change of {@link #getState}, or the peers would never learn of it. */
+    private void recordChange() {
+        if (!discarded) {
+            changeSequence = changes.recordChange(key, changeSequence);
+        }
+    }
+
     private boolean bindWriter(long candidateId) {
-        if (writerId == StreamState.NO_WRITER) {
+        if (writerId == StreamState.NO_WRITER && candidateId != StreamState.NO_WRITER) {
             writerId = candidateId;
+            recordChange();
         }
         return candidateId == writerId || candidateId == StreamState.NO_WRITER;
     }
@@ -185,6 +218,9 @@ final class StoredStream {
                     directoryEntryDurable |= syncsDirectory;
                     fenceDurable |= writesFence;
                     commit.batches().forEach(batch -> durableRanges.add(ByteRange.ofBatch(batch)));
+                    if (!commit.batches().isEmpty()) {
+                        recordChange();
+                    }
                     startNextCommit();
                     commit.durable().complete(true);
                 },

@@ -191,16 +191,14 @@ final class StreamFiles {
     }
 
     private int deleteStreams(Set<String> runIds) throws IOException {
-        int fileCount = 0;
-        for (String suffix : List.of(STREAM_SUFFIX, FENCE_SUFFIX, COMPLETION_SUFFIX)) {
-            for (String name : listBaseNames(suffix)) {
-                if (runIds.contains(StreamKey.parse(name).runId())) {
-                    disk.deleteFile(name + suffix);
-                    fileCount++;
-                }
-            }
+        List<String> names = disk.listFiles().stream()
+                .filter(name -> !name.endsWith(TOMBSTONE_SUFFIX)
+                        && runIds.contains(name.substring(0, Math.max(0, name.indexOf('.')))))
+                .toList();
+        for (String name : names) {
+            disk.deleteFile(name);
         }
-        return fileCount;
+        return names.size();
     }
 
     private List<String> listBaseNames(String suffix) throws IOException {

@@ -2,29 +2,37 @@ package dev.effectcert.witness.replica;
 
 import dev.effectcert.witness.rpc.Inventory;
 import dev.effectcert.witness.rpc.StreamKey;
+import dev.effectcert.witness.rpc.StreamState;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The streams and tombstones of one replica. Owned by the replica's event loop. */
 final class StreamStore {
     private final DiskExecutor disk;
+    private final ChangeLog changes;
     private final Consumer<StreamKey> onDataLoss;
-    private final Map<StreamKey, StoredStream> streams = new LinkedHashMap<>();
-    private final Set<String> deletedRuns = new TreeSet<>();
+    private final Map<String, Map<StreamKey, StoredStream>> streamsByRun = new LinkedHashMap<>();
+    private final Set<String> deletedRuns = new HashSet<>();
 
-    StreamStore(DiskExecutor disk, Consumer<StreamKey> onDataLoss) {
+    StreamStore(DiskExecutor disk, ChangeLog changes, Consumer<StreamKey> onDataLoss) {
         this.disk = disk;
+        this.changes = changes;
         this.onDataLoss = onDataLoss;
     }
 
+    ChangeLog getChanges() {
+        return changes;
+    }
+
     void loadInventory(Inventory stored) {
-        deletedRuns.addAll(stored.deletedRuns());
+        stored.deletedRuns().forEach(this::addTombstone);
         stored.streams().forEach(state -> openStream(state.key()).ifPresent(stream -> stream.loadState(state)));
     }
 
@@ -38,32 +46,48 @@ final class StreamStore {
         peer.streams().forEach(state -> openStream(state.key()).ifPresent(stream -> stream.mergePeerState(state)));
     }
 
-    Inventory getInventory() {
-        return new Inventory(
-                streams.values().stream().map(StoredStream::getState).toList(), List.copyOf(deletedRuns));
+    List<String> listRunIds() {
+        return List.copyOf(streamsByRun.keySet());
+    }
+
+    Collection<StoredStream> listStreams(String runId) {
+        return streamsByRun.getOrDefault(runId, Map.of()).values();
     }
 
     Optional<StoredStream> findStream(StreamKey key) {
-        return Optional.ofNullable(streams.get(key));
+        return Optional.ofNullable(
+                streamsByRun.getOrDefault(key.runId(), Map.of()).get(key));
+    }
+
+    StreamState describeStream(StreamKey key) {
+        return findStream(key)
+                .map(StoredStream::getState)
+                .orElseGet(() -> new StreamState(key, StreamState.NO_WRITER, false, List.of()));
     }
 
     /** Finds or creates the stream, unless its run has been deleted. */
     Optional<StoredStream> openStream(StreamKey key) {
         return deletedRuns.contains(key.runId())
                 ? Optional.empty()
-                : Optional.of(
-                        streams.computeIfAbsent(key, _ -> new StoredStream(key, disk, () -> onDataLoss.accept(key))));
+                : Optional.of(streamsByRun
+                        .computeIfAbsent(key.runId(), _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(key, _ -> new StoredStream(key, disk, changes, onDataLoss)));
     }
 
     CompletableFuture<Integer> deleteRun(String runId) {
         StreamKey.checkRunId(runId);
-        deletedRuns.add(runId);
-        // A commit in progress would create its file again, so the deletion follows an empty commit of each stream.
-        CompletableFuture<?>[] lastCommits = streams.entrySet().stream()
-                .filter(entry -> entry.getKey().runId().equals(runId))
-                .map(entry -> entry.getValue().commitBatches(List.of()))
-                .toArray(CompletableFuture<?>[]::new);
-        streams.keySet().removeIf(key -> key.runId().equals(runId));
+        addTombstone(runId);
+        changes.recordLoss(runId);
+        // A commit in progress would create its file again, so the deletion follows the last commit of each stream.
+        CompletableFuture<?>[] lastCommits =
+                listStreams(runId).stream().map(StoredStream::discardStream).toArray(CompletableFuture<?>[]::new);
+        streamsByRun.remove(runId);
         return CompletableFuture.allOf(lastCommits).thenCompose(_ -> disk.submitTask(files -> files.deleteRun(runId)));
+    }
+
+    private void addTombstone(String runId) {
+        if (deletedRuns.add(runId)) {
+            changes.recordTombstone(runId);
+        }
     }
 }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /**
  * A request or a response on a replica connection, preceded on the wire by its length.
  *
- * @param subject the stream key, run id or replica index of a request, or the message of a failure
+ * @param subject the stream key or run id of a request, or the message of a failure
  */
 record Frame(long callId, Type type, String subject, long offset, Buffer body) {
     private static final int HEADER_BYTES = 21;
@@ -30,13 +30,14 @@ record Frame(long callId, Type type, String subject, long offset, Buffer body) {
         DESCRIBE,
         FENCE,
         LIST_INVENTORY,
-        CATCH_UP,
-        DELETE_RUN
+        DELETE_RUN,
+        DESCRIBE_STREAMS,
+        LIST_LOSSES
     }
 
     /** The path names the protocol version and the node, so two addresses of one node cannot form a majority. */
     static String getSocketPath(int nodeIndex) {
-        return "/witness/v1/nodes/" + nodeIndex;
+        return "/witness/v2/nodes/" + nodeIndex;
     }
 
     /** Returns a view of {@code bytes}, which the caller must not modify afterwards. */

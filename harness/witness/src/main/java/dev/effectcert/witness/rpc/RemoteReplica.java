@@ -9,6 +9,7 @@ import dev.effectcert.transport.JsonClient;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -67,11 +68,18 @@ public final class RemoteReplica implements ReplicaApi, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<InventoryResponse> listInventory(int replicaIndex, boolean mayHaveLostData) {
-        return startJsonCall(
-                mayHaveLostData ? Frame.Type.CATCH_UP : Frame.Type.LIST_INVENTORY,
-                String.valueOf(replicaIndex),
-                InventoryResponse.class);
+    public CompletableFuture<InventoryResponse> listInventory(InventoryRequest request) {
+        return sendJson(Frame.Type.LIST_INVENTORY, request, InventoryResponse.class);
+    }
+
+    @Override
+    public CompletableFuture<List<StreamState>> describeStreams(List<StreamKey> keys) {
+        return sendJson(Frame.Type.DESCRIBE_STREAMS, keys, StreamState[].class).thenApply(List::of);
+    }
+
+    @Override
+    public CompletableFuture<Losses> listLosses(Cursor cursor) {
+        return sendJson(Frame.Type.LIST_LOSSES, cursor, Losses.class);
     }
 
     @Override
@@ -92,6 +100,10 @@ public final class RemoteReplica implements ReplicaApi, AutoCloseable {
 
     private <T> CompletableFuture<T> startJsonCall(Frame.Type type, String subject, Class<T> responseType) {
         return startCall(type, subject, 0, NO_BODY, body -> Json.decode(body.getBytes(), responseType));
+    }
+
+    private <T> CompletableFuture<T> sendJson(Frame.Type type, Object request, Class<T> responseType) {
+        return startCall(type, "", 0, Json.encode(request), body -> Json.decode(body.getBytes(), responseType));
     }
 
     private <T> CompletableFuture<T> startCall(

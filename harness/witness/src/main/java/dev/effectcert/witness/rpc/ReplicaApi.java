@@ -1,5 +1,6 @@
 package dev.effectcert.witness.rpc;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -9,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 public interface ReplicaApi extends BatchAppender {
     int REPLICA_COUNT = 3;
     int MAJORITY = 2;
+    /** Bounds the time for which one message occupies the event loop that also serves appends. */
+    int MAX_LISTED_STREAMS = 500;
 
     /** Returns whole consecutive batches from {@code offset}, or no bytes if the replica has no valid batch there. */
     CompletableFuture<byte[]> readBatches(StreamKey key, long offset);
@@ -22,8 +25,14 @@ public interface ReplicaApi extends BatchAppender {
      */
     CompletableFuture<StreamState> fenceStream(StreamKey key);
 
-    /** Serves the peer {@code replicaIndex}. If it {@code mayHaveLostData}, its earlier votes become void. */
-    CompletableFuture<InventoryResponse> listInventory(int replicaIndex, boolean mayHaveLostData);
+    /** Serves a peer. The cost depends on the changes since its cursor, not on what is stored. */
+    CompletableFuture<InventoryResponse> listInventory(InventoryRequest request);
+
+    /** Like {@link #describeStream}, for at most {@link #MAX_LISTED_STREAMS} streams. The states are in the order of {@code keys}. */
+    CompletableFuture<List<StreamState>> describeStreams(List<StreamKey> keys);
+
+    /** Lists the runs of which this process holds less than it did at some time since {@code cursor}. */
+    CompletableFuture<Losses> listLosses(Cursor cursor);
 
     /** Durably marks the run as deleted, and removes its streams. Returns the number of files removed. */
     CompletableFuture<Integer> deleteRun(String runId);

@@ -60,12 +60,21 @@ public final class ReplicaServer {
             case READ -> replica.readBatches(StreamKey.parse(subject), request.offset());
             case DESCRIBE -> replica.describeStream(StreamKey.parse(subject)).thenApply(Json::encode);
             case FENCE -> replica.fenceStream(StreamKey.parse(subject)).thenApply(Json::encode);
-            case LIST_INVENTORY, CATCH_UP ->
-                replica.listInventory(Integer.parseInt(subject), request.type() == Frame.Type.CATCH_UP)
+            case LIST_INVENTORY ->
+                replica.listInventory(decodeBody(request, InventoryRequest.class))
                         .thenApply(Json::encode);
+            case DESCRIBE_STREAMS ->
+                replica.describeStreams(List.of(decodeBody(request, StreamKey[].class)))
+                        .thenApply(Json::encode);
+            case LIST_LOSSES ->
+                replica.listLosses(decodeBody(request, Cursor.class)).thenApply(Json::encode);
             case DELETE_RUN -> replica.deleteRun(subject).thenApply(Json::encode);
             case SUCCESS, FAILURE -> throw new IOException("frame type " + request.type() + " is not a request");
         };
+    }
+
+    private static <T> T decodeBody(Frame request, Class<T> type) throws IOException {
+        return Json.MAPPER.readValue(request.body().getBytes(), type);
     }
 
     private static Batch parseBatch(Frame request) throws IOException {

@@ -2,8 +2,11 @@ package dev.effectcert.witness.simulation;
 
 import dev.effectcert.evidence.stream.Batch;
 import dev.effectcert.witness.replica.Replica;
+import dev.effectcert.witness.rpc.Cursor;
 import dev.effectcert.witness.rpc.Futures;
+import dev.effectcert.witness.rpc.InventoryRequest;
 import dev.effectcert.witness.rpc.InventoryResponse;
+import dev.effectcert.witness.rpc.Losses;
 import dev.effectcert.witness.rpc.ReplicaApi;
 import dev.effectcert.witness.rpc.StreamKey;
 import dev.effectcert.witness.rpc.StreamState;
@@ -25,6 +28,7 @@ final class SimulatedNetwork {
     private final Random random;
     final List<Direction> blockedDirections = new ArrayList<>();
     double faultProbability;
+    long listedStreamCount;
 
     SimulatedNetwork(Random random) {
         this.random = random;
@@ -77,8 +81,21 @@ final class SimulatedNetwork {
         }
 
         @Override
-        public CompletableFuture<InventoryResponse> listInventory(int replicaIndex, boolean mayHaveLostData) {
-            return startCall(replica -> replica.listInventory(replicaIndex, mayHaveLostData));
+        public CompletableFuture<InventoryResponse> listInventory(InventoryRequest request) {
+            return startCall(replica -> replica.listInventory(request).thenApply(response -> {
+                listedStreamCount += response.changes().streams().size();
+                return response;
+            }));
+        }
+
+        @Override
+        public CompletableFuture<List<StreamState>> describeStreams(List<StreamKey> keys) {
+            return startCall(replica -> replica.describeStreams(keys));
+        }
+
+        @Override
+        public CompletableFuture<Losses> listLosses(Cursor cursor) {
+            return startCall(replica -> replica.listLosses(cursor));
         }
 
         @Override
