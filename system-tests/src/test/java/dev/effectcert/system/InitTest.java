@@ -21,17 +21,32 @@ class InitTest {
     @CsvSource({"node, postgresql", "node, redis", "python, postgresql", "python, redis"})
     void shouldWriteAnEngineThatKeepsTheContractAndCanBeSubmitted(String language, String store) throws Exception {
         runCommand(directory, "init engine --language " + language + " --store " + store, 0);
-        String installCommand = language.equals("node")
-                ? "npm install --prefix engine --prefer-offline --no-audit"
-                : "/usr/bin/python3 -m venv --without-pip --system-site-packages engine/.venv";
-        try (CommandProcess installer = new CommandProcess(directory, List.of(installCommand.split(" ")))) {
-            installer.assertExitCode(0);
-        }
+        installDependencies(language);
 
         // The host, and so its timings and its drain, is the same for both stores.
         String command = store.equals("redis") ? "check engine" : "check engine --no-timings";
         assertThat(runCommand(directory, command, 0).readStdout())
                 .doesNotContain("skipped", "WARNING", "submit would refuse");
+    }
+
+    @Tag("adapters")
+    @Test
+    void shouldWriteAReplicatedEngineWhoseAdvertisedAddressesWork() throws Exception {
+        runCommand(directory, "init engine --language python --store redis --replicated", 0);
+        installDependencies("python");
+
+        // Only Sentinel tells a host the primary's address, and only the primary tells Sentinel those of its replicas.
+        assertThat(runCommand(directory, "check engine --no-timings", 0).readStdout())
+                .contains("host -> store-0", "sentinel -> store-0, store-1, store-2 at port 6379")
+                .doesNotContain("skipped", "submit would refuse");
+    }
+
+    @Test
+    void shouldNameTheOptionsThatAReplicatedEngineNeeds() throws Exception {
+        assertThat(runCommand(directory, "init engine --language node --store redis --replicated", 64)
+                        .readStderr())
+                .contains("--replicated: needs --language python and --store redis");
+        assertThat(directory.resolve("engine")).doesNotExist();
     }
 
     @Test
@@ -44,5 +59,14 @@ class InitTest {
                 .contains("package.json: exists");
         assertThat(file).hasContent("{}");
         assertThat(file.getParent().toFile().list()).containsExactly("package.json");
+    }
+
+    private void installDependencies(String language) throws Exception {
+        String installCommand = language.equals("node")
+                ? "npm install --prefix engine --prefer-offline --no-audit"
+                : "/usr/bin/python3 -m venv --without-pip --system-site-packages engine/.venv";
+        try (CommandProcess installer = new CommandProcess(directory, List.of(installCommand.split(" ")))) {
+            installer.assertExitCode(0);
+        }
     }
 }

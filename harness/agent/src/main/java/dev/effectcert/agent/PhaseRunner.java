@@ -89,7 +89,7 @@ final class PhaseRunner {
         switch (phase) {
             case SERVICES -> {
                 if (context.share().runsServices()) {
-                    deployment.startServices();
+                    deployment.startServices(proxy);
                 }
             }
             case HOSTS -> {

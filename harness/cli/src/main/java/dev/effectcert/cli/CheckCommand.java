@@ -137,11 +137,18 @@ final class CheckCommand implements Callable<Integer> {
         }
     }
 
+    private static String formatDetails(String message) {
+        if (message.contains("\n")) {
+            return "\n" + message.indent(STATE_WIDTH).stripTrailing();
+        }
+        return message.isEmpty() ? "" : " (" + message + ")";
+    }
+
     private static void printResult(PartResult result) {
         String message = TerminalText.escapeControls(result.message());
         System.out.println(
                 switch (result.state()) {
-                    case OK -> "ok       " + result.part() + (message.isEmpty() ? "" : " (" + message + ")");
+                    case OK -> "ok       " + result.part() + formatDetails(message);
                     case SKIPPED -> "skipped  " + result.part() + " (" + message + ")";
                     case FAILED, WARNING ->
                         "%-9s".formatted(result.state()) + result.part() + "\n"

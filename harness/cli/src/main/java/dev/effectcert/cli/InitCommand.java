@@ -38,12 +38,25 @@ final class InitCommand implements Callable<Integer> {
     @Option(names = "--store", required = true, paramLabel = "STORE", description = "postgresql or redis.")
     BuiltInService store = BuiltInService.POSTGRESQL;
 
+    @Option(
+            names = "--replicated",
+            description = "Makes the store three members of Redis, with three of Sentinel. Needs python and redis.")
+    boolean isReplicated;
+
     @Override
     public Integer call() throws IOException {
+        FieldChecks checks = new FieldChecks("init");
+        checks.require(
+                !isReplicated || (language == Language.PYTHON && usesRedis()),
+                "--replicated",
+                "needs --language python and --store redis");
         Template template = language == Language.NODE ? createNodeTemplate() : createPythonTemplate();
         Map<String, String> files = new TreeMap<>(template.files());
         String storeFile = usesRedis() ? "redis.lua" : "postgresql.sql";
         files.put(storeFile, readSdkFile("stores/" + storeFile));
+        if (isReplicated) {
+            addReplicatedStore(files);
+        }
         Path absoluteDirectory = directory.toAbsolutePath().normalize();
         files.put("engine.yaml", """
             name: %s
@@ -57,13 +70,11 @@ final class InitCommand implements Callable<Integer> {
             host:
               command: [%s]
             services:
-              - {name: store, builtIn: %s, claimLink: true}
-            """.formatted(
+            %s""".formatted(
                         Json.MAPPER.writeValueAsString(Objects.toString(absoluteDirectory.getFileName(), "engine")),
                         String.join(", ", files.keySet()) + ", " + template.packageDirectory(),
                         template.command(),
-                        usesRedis() ? "redis" : "postgresql, arguments: [" + storeFile + "]"));
-        FieldChecks checks = new FieldChecks("init");
+                        formatServices(storeFile).indent(2)));
         checks.require(
                 Files.notExists(directory) || Files.isDirectory(directory), directory.toString(), "is not a directory");
         for (String name : files.keySet()) {
@@ -82,6 +93,32 @@ final class InitCommand implements Callable<Integer> {
                 template.installCommand(),
                 RunCommands.formatCommand("check", absoluteDirectory.toString()));
         return ExitCodes.PASS;
+    }
+
+    private String formatServices(String storeFile) {
+        return isReplicated
+                ? """
+                - name: store
+                  replicas: 3
+                  ports: {client: 6379}
+                  command: [bash, redis-member.sh, store]
+                  readinessCommand: [bash, redis-member.sh, check-store]
+                - name: sentinel
+                  replicas: 3
+                  ports: {client: 26379}
+                  command: [bash, redis-member.sh, sentinel]
+                """
+                : "- {name: store, builtIn: %s, claimLink: true}"
+                        .formatted(usesRedis() ? "redis" : "postgresql, arguments: [" + storeFile + "]");
+    }
+
+    /** Sentinel advertises no claim link, so the host's two stores differ only in their connections. */
+    private static void addReplicatedStore(Map<String, String> files) throws IOException {
+        files.put("redis-member.sh", readSdkFile("stores/redis-member.sh"));
+        files.put("redis_store.py", readSdkFile("python/template/redis_store.py"));
+        files.put("store.py", readSdkFile("python/template/sentinel_store.py"));
+        files.computeIfPresent(
+                "host.py", (_, text) -> text.replaceAll("get_(claim|service)_port(\\(\"store\"\\))?, ", ""));
     }
 
     private Template createNodeTemplate() throws IOException {

@@ -26,8 +26,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         this.router = router;
     }
 
-    /** Blocks until the socket listens on {@code port}, or a free one for 0, and returns its URL. The socket closes with its event loop. */
-    String bindSocket(Network network, int port) {
+    /** Blocks until the socket listens on {@code port}, or a free one for 0, and returns it. It closes with its event loop at the latest. */
+    GatewayListener bindSocket(Network network, int port) {
         Channel listener = network.openEpollListener();
         listener.pipeline().addLast(this);
         var _ = loops.getFirst().getEventLoop().register(listener).syncUninterruptibly();
@@ -38,7 +38,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                         .maxMessagesPerRead(NetUtil.SOMAXCONN));
         var _ = listener.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port))
                 .syncUninterruptibly();
-        return "http://" + HOST + ":" + ((InetSocketAddress) listener.localAddress()).getPort();
+        return new GatewayListener(
+                "http://" + HOST + ":" + ((InetSocketAddress) listener.localAddress()).getPort(), listener);
     }
 
     @Override

@@ -4,14 +4,21 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.transport.Network;
 import java.util.concurrent.CompletableFuture;
 
 /** A cell's view of the gateway, whose sockets, order of records and seal all deployments share. */
-record CellGateway(Tenant tenant, String url, SenderCredentials credentials, Sequencer sequencer, GatewayLoops loops)
+record CellGateway(
+        Tenant tenant, Gateway parent, SenderCredentials credentials, Sequencer sequencer, GatewayLoops loops)
         implements DeploymentGateway, Recorder {
     @Override
     public String getUrl() {
-        return url;
+        return parent.getUrl();
+    }
+
+    @Override
+    public GatewayListener openListener(Network network, int port) {
+        return parent.openListener(network, port);
     }
 
     @Override

@@ -3,15 +3,19 @@ package dev.effectcert.gateway;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.transport.Network;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The gateway as one deployment sees it: the main one, or a cell. Each has its own hosts, steps and records. Methods
- * are thread-safe and never block.
+ * are thread-safe, and never block unless they say so.
  */
 public interface DeploymentGateway {
     /** Returns {@code http://127.0.0.1:PORT}. */
     String getUrl();
+
+    /** Also listens on {@code port} at 127.0.0.1 in {@code network}, the namespace of one host. Blocks. */
+    GatewayListener openListener(Network network, int port);
 
     Recorder getRecorder();
 

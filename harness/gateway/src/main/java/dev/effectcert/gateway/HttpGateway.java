@@ -79,7 +79,7 @@ public final class HttpGateway implements Gateway {
             hooks.onLimitExceeded(event);
         });
         acceptors = () -> new Acceptor(connectionLoops, router);
-        url = acceptors.get().bindSocket(Network.MACHINE, 0);
+        url = acceptors.get().bindSocket(Network.MACHINE, 0).getUrl();
         canaries = new Canaries(
                 vertx, config, loops, url, credentials.issueToken(new Principal(mainTenant, Sender.CANARY)));
         vertx.setPeriodic(SAMPLE_PERIOD_MS, _ -> {
@@ -117,8 +117,13 @@ public final class HttpGateway implements Gateway {
     @Override
     public void listenInNetwork(Network network) {
         if (!network.equals(Network.MACHINE)) {
-            acceptors.get().bindSocket(network, URI.create(url).getPort());
+            var _ = openListener(network, URI.create(url).getPort());
         }
+    }
+
+    @Override
+    public GatewayListener openListener(Network network, int port) {
+        return acceptors.get().bindSocket(network, port);
     }
 
     @Override
@@ -136,7 +141,7 @@ public final class HttpGateway implements Gateway {
         sequencer.setCellListener(cell, listener);
         Tenant tenant = new Tenant(cell, new GatewayHooks() {});
         tenants.add(tenant);
-        return new CellGateway(tenant, url, credentials, sequencer, loops);
+        return new CellGateway(tenant, this, credentials, sequencer, loops);
     }
 
     @Override

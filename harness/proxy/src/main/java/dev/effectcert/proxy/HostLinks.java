@@ -153,7 +153,11 @@ public final class HostLinks {
     }
 
     void openPort(String portVariable, Consumer<SocketChannel> acceptor) {
-        environment.put(portVariable, Integer.toString(sockets.openListener(eventLoop, acceptor)));
+        setPort(portVariable, sockets.openListener(eventLoop, acceptor));
+    }
+
+    void setPort(String portVariable, int port) {
+        environment.put(portVariable, Integer.toString(port));
     }
 
     Connection addConnection(SocketChannel client, LinkKind kind, LinkTarget target) {

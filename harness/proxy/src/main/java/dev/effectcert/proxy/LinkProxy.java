@@ -3,6 +3,8 @@ package dev.effectcert.proxy;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.StallMonitor;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.plan.Link;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.ServiceSpec;
@@ -21,6 +23,7 @@ import io.vertx.core.net.NetSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +51,7 @@ public final class LinkProxy implements AutoCloseable {
     /** Those of the run's main proxy and of its cells. */
     private final List<LoopbackSockets> runSockets;
 
+    private final NodeLinks nodeLinks;
     private final Map<Integer, HostLinks> linksByHost = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> incomingPortsByHost = new ConcurrentHashMap<>();
 
@@ -77,6 +81,7 @@ public final class LinkProxy implements AutoCloseable {
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS),
                 new DefaultThreadFactory("link-proxy", true),
                 NioIoHandler.newFactory());
+        nodeLinks = new NodeLinks(settings, routes, sockets, tunnels, eventLoops);
         eventLoops.forEach(eventLoop ->
                 new StallMonitor(settings.stallThreshold(), recorder::recordEvent).monitorEventLoop(eventLoop));
     }
@@ -97,6 +102,7 @@ public final class LinkProxy implements AutoCloseable {
         this.recorder = recorder;
         EventLoop eventLoop = parent.eventLoops.next();
         eventLoops = eventLoop;
+        nodeLinks = new NodeLinks(settings, routes, sockets, tunnels, eventLoops);
         holds = new MessageHolds(eventLoop, recorder);
     }
 
@@ -112,11 +118,29 @@ public final class LinkProxy implements AutoCloseable {
         return Objects.requireNonNull(holds, "only the proxy of a cell intercepts messages");
     }
 
+    /** Opens the links of {@code host}, which has the network namespace {@code network}. Blocks. */
+    public HostLinks openLinks(int host, Network network) {
+        EventLoop eventLoop = eventLoops.next();
+        HostLinks links = createHostLinks(host, eventLoop);
+        nodeLinks.openHostLinks(host, network, eventLoop, links);
+        linksByHost.put(host, links);
+        return links;
+    }
+
+    /** Opens the links of {@code member}, which has the network namespace {@code network}. Blocks. */
+    public void openMemberLinks(NodeId member, Network network) {
+        nodeLinks.openMemberLinks(member, network);
+    }
+
+    /** {@code listener} runs on an event loop for each connection that a node opens from a namespace of its own. */
+    public void setLinkListener(Consumer<Link> listener) {
+        nodeLinks.setListener(listener);
+    }
+
     /** Opens the listening ports of {@code host}, which stay open across its restarts. Blocks. */
     public HostLinks openLinks(int host) {
         EventLoop eventLoop = eventLoops.next();
-        HostLinks links = new HostLinks(
-                eventLoop, settings, sockets, holds == null ? null : new HostLinks.Intercepted(host, holds));
+        HostLinks links = createHostLinks(host, eventLoop);
         for (ServiceSpec service : settings.manifest().services()) {
             LinkTarget target = new LinkTarget.Service(service.name());
             monitorRoute(target);
@@ -193,8 +217,19 @@ public final class LinkProxy implements AutoCloseable {
         return route;
     }
 
-    /** Joins {@code socket}, from another agent, to the local {@code port}. */
-    void acceptTunnel(NetSocket socket, int port) {
+    /** Returns where a tunnel to {@code target} leads, if that runs on this agent. */
+    Optional<LoopbackSockets.Destination> findDestination(LinkTarget target) {
+        return findRoute(target) instanceof Route.Local(int port)
+                ? Optional.of(sockets.locatePort(port))
+                : Optional.empty();
+    }
+
+    NodeLinks getNodeLinks() {
+        return nodeLinks;
+    }
+
+    /** Joins {@code socket}, from another agent, to the local {@code destination}. */
+    void acceptTunnel(NetSocket socket, LoopbackSockets.Destination destination) {
         EventLoop eventLoop = eventLoops.next();
         TunnelSocket.wrapSocket(
                 socket.pause(),
@@ -205,7 +240,7 @@ public final class LinkProxy implements AutoCloseable {
                     Connection connection =
                             new Connection(new Connection.Policy() {}, Framer.NONE, ConnectionObserver.NONE);
                     connection.attachClient(client);
-                    sockets.connectTunnel(eventLoop, port, connection);
+                    sockets.connectTunnel(eventLoop, destination, connection);
                 });
     }
 
@@ -214,6 +249,11 @@ public final class LinkProxy implements AutoCloseable {
         eventLoops.forEach(eventLoop -> {
             var _ = eventLoop.submit(() -> {}).syncUninterruptibly();
         });
+    }
+
+    private HostLinks createHostLinks(int host, EventLoop eventLoop) {
+        return new HostLinks(
+                eventLoop, settings, sockets, holds == null ? null : new HostLinks.Intercepted(host, holds));
     }
 
     private void evictRun(String reason) {
@@ -237,14 +277,13 @@ public final class LinkProxy implements AutoCloseable {
                     routes.findRoute(target),
                     links.addConnection(channel, LinkKind.INCOMING_PEER, target));
         }));
-        links.openPort(EnvironmentVariables.PEER_PROXY_PORT, channel -> {
-            channel.pipeline()
-                    .addLast(new PeerHandshake(
-                            target -> routes.findRoute(target) != null,
-                            target -> connectTarget(
-                                    eventLoop, target, links.addConnection(channel, LinkKind.OUTGOING_PEER, target))));
-            channel.config().setAutoRead(true);
-        });
+        links.openPort(
+                EnvironmentVariables.PEER_PROXY_PORT,
+                channel -> PeerHandshake.readRequest(
+                        channel,
+                        routes,
+                        target -> connectTarget(
+                                eventLoop, target, links.addConnection(channel, LinkKind.OUTGOING_PEER, target))));
     }
 
     private void connectTarget(EventLoop eventLoop, LinkTarget target, Connection connection) {
@@ -255,7 +294,8 @@ public final class LinkProxy implements AutoCloseable {
         switch (route) {
             case null -> connection.refuseClient();
             case Route.Local(int port) -> sockets.connectServer(eventLoop, port, connection);
-            case Route.Remote(Address address) -> tunnels.connectServer(eventLoop, address, target, connection);
+            case Route.Remote(Address address) ->
+                tunnels.connectServer(eventLoop, address, TunnelServer.formatTarget(target), connection);
         }
     }
 }

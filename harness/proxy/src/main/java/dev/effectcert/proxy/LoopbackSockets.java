@@ -19,10 +19,12 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the loopback sockets of one proxy, and closes them together. Thread-safe. */
 final class LoopbackSockets implements AutoCloseable {
@@ -31,6 +33,12 @@ final class LoopbackSockets implements AutoCloseable {
     private final Set<Integer> activeServerPorts = ConcurrentHashMap.newKeySet();
     private final Network network;
     private final ConnectionBudget.Account connections;
+
+    /** A server in {@code network}. It sees {@code client} as the address of its client, unless that is null. */
+    record Destination(
+            Network network,
+            InetSocketAddress server,
+            @Nullable InetAddress client) {}
 
     LoopbackSockets(Network network, ConnectionBudget.Account connections) {
         this.connections = connections;
@@ -49,9 +57,14 @@ final class LoopbackSockets implements AutoCloseable {
 
     /** Listens on a free port and returns it. An accepted channel is not read until {@code acceptor} says so. */
     int openListener(EventLoop eventLoop, Consumer<SocketChannel> acceptor) {
+        return openListener(network, 0, eventLoop, acceptor);
+    }
+
+    /** Listens on {@code port} of {@code listenerNetwork}, or on a free one for 0. */
+    int openListener(Network listenerNetwork, int port, EventLoop eventLoop, Consumer<SocketChannel> acceptor) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoop)
-                .channelFactory((ChannelFactory<NioServerSocketChannel>) network::openNioListener)
+                .channelFactory((ChannelFactory<NioServerSocketChannel>) listenerNetwork::openNioListener)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, createReadAllocator())
@@ -63,19 +76,27 @@ final class LoopbackSockets implements AutoCloseable {
                         acceptor.accept(channel);
                     }
                 })
-                .bind(NetUtil.LOCALHOST4, 0);
+                .bind(NetUtil.LOCALHOST4, port);
         channels.add(binding.channel());
         return ((InetSocketAddress) binding.syncUninterruptibly().channel().localAddress()).getPort();
     }
 
     /** Connects to {@code port} as the server of {@code connection}. */
     void connectServer(EventLoop eventLoop, int port, Connection connection) {
-        var _ = openServerChannel(eventLoop, port, connection);
+        connectServer(eventLoop, locatePort(port), connection);
+    }
+
+    void connectServer(EventLoop eventLoop, Destination destination, Connection connection) {
+        var _ = openServerChannel(eventLoop, destination, connection);
     }
 
     /** Like {@link #connectServer}, for a client on another agent, whose connection no listener has counted. */
-    void connectTunnel(EventLoop eventLoop, int port, Connection connection) {
-        countConnection(openServerChannel(eventLoop, port, connection));
+    void connectTunnel(EventLoop eventLoop, Destination destination, Connection connection) {
+        countConnection(openServerChannel(eventLoop, destination, connection));
+    }
+
+    Destination locatePort(int port) {
+        return new Destination(network, new InetSocketAddress(NetUtil.LOCALHOST4, port), null);
     }
 
     boolean hasUsedClientPort(int port) {
@@ -91,10 +112,11 @@ final class LoopbackSockets implements AutoCloseable {
         var _ = channel.closeFuture().addListener(_ -> connections.removeConnection());
     }
 
-    private Channel openServerChannel(EventLoop eventLoop, int port, Connection connection) {
+    private Channel openServerChannel(EventLoop eventLoop, Destination destination, Connection connection) {
+        int port = destination.server().getPort();
         ChannelFuture connecting = new Bootstrap()
                 .group(eventLoop)
-                .channelFactory((ChannelFactory<NioSocketChannel>) network::openNioChannel)
+                .channelFactory((ChannelFactory<NioSocketChannel>) destination.network()::openNioChannel)
                 .option(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .option(ChannelOption.AUTO_READ, false)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, createReadAllocator())
@@ -105,7 +127,9 @@ final class LoopbackSockets implements AutoCloseable {
                         context.fireChannelRead(data);
                     }
                 })
-                .connect(NetUtil.LOCALHOST4, port);
+                .connect(
+                        destination.server(),
+                        destination.client() == null ? null : new InetSocketAddress(destination.client(), 0));
         channels.add(connecting.channel());
         var _ = connecting.addListener(_ -> {
             if (connecting.isSuccess()) {

@@ -2,6 +2,7 @@ package dev.effectcert.proxy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.charset.StandardCharsets;
@@ -19,11 +20,17 @@ final class PeerHandshake extends ByteToMessageDecoder {
     private static final Pattern REQUEST_LINE = Pattern.compile("CONNECT host-(\\d{1,9})(:80)? HTTP/1\\.[01]\r\n");
 
     private final Predicate<LinkTarget> targetExists;
-    private final Consumer<LinkTarget> connector;
+    private final Consumer<LinkTarget.Host> connector;
 
-    PeerHandshake(Predicate<LinkTarget> targetExists, Consumer<LinkTarget> connector) {
+    private PeerHandshake(Predicate<LinkTarget> targetExists, Consumer<LinkTarget.Host> connector) {
         this.targetExists = targetExists;
         this.connector = connector;
+    }
+
+    /** Calls {@code connector} once {@code channel} has named a host that {@code routes} know. */
+    static void readRequest(Channel channel, LinkRoutes routes, Consumer<LinkTarget.Host> connector) {
+        channel.pipeline().addLast(new PeerHandshake(target -> routes.findRoute(target) != null, connector));
+        channel.config().setAutoRead(true);
     }
 
     @Override

@@ -5,9 +5,13 @@ import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonServer;
 import io.vertx.ext.web.RoutingContext;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 
 /**
  * The routes through which other agents reach the services and hosts on this one. They require the lab's credentials,
@@ -33,6 +37,9 @@ public final class TunnelServer {
         server.getRouter()
                 .connectWithRegex(PATH_PREFIX + "(?<run>[^/]+)/hosts/(?<host>\\d{1,9})")
                 .handler(call -> openTunnel(call, new LinkTarget.Host(Integer.parseInt(call.pathParam("host")))));
+        server.getRouter()
+                .connect(PATH_PREFIX + ":run/links/:source/:target/:port")
+                .handler(this::openLinkTunnel);
     }
 
     public void register(LinkProxy proxy) {
@@ -44,11 +51,20 @@ public final class TunnelServer {
         proxiesByRunId.remove(runId);
     }
 
-    static String formatPath(String runId, LinkTarget target) {
+    static String formatPath(String runId, String target) {
+        return PATH_PREFIX + runId + "/" + target;
+    }
+
+    static String formatTarget(LinkTarget target) {
         return switch (target) {
-            case LinkTarget.Service(String name, int _) -> PATH_PREFIX + runId + "/services/" + name;
-            case LinkTarget.Host(int host) -> PATH_PREFIX + runId + "/hosts/" + host;
+            case LinkTarget.Service service -> "services/" + service.name();
+            case LinkTarget.Host(int host) -> "hosts/" + host;
         };
+    }
+
+    /** Names a link between two nodes that have network namespaces. */
+    static String formatLink(InetAddress source, InetAddress target, int port) {
+        return "links/" + source.getHostAddress() + "/" + target.getHostAddress() + "/" + port;
     }
 
     private Empty answerProbe(String runId) {
@@ -69,15 +85,28 @@ public final class TunnelServer {
     }
 
     private void openTunnel(RoutingContext call, LinkTarget target) {
+        openTunnel(call, target.toString(), proxy -> proxy.findDestination(target));
+    }
+
+    private void openLinkTunnel(RoutingContext call) {
+        InetAddress source = InetAddress.ofLiteral(call.pathParam("source"));
+        InetSocketAddress target = new InetSocketAddress(
+                InetAddress.ofLiteral(call.pathParam("target")), Integer.parseInt(call.pathParam("port")));
+        openTunnel(call, "node at " + target, proxy -> proxy.getNodeLinks().findDestination(source, target));
+    }
+
+    private void openTunnel(
+            RoutingContext call,
+            String targetName,
+            Function<LinkProxy, Optional<LoopbackSockets.Destination>> locator) {
         String runId = call.pathParam("run");
         LinkProxy proxy = getProxy(runId);
-        if (!(proxy.findRoute(target) instanceof Route.Local(int port))) {
-            throw new HttpStatusException(
-                    UNKNOWN_TARGET_STATUS, "run " + runId + " has no " + target + " on this agent");
-        }
+        LoopbackSockets.Destination destination = locator.apply(proxy)
+                .orElseThrow(() -> new HttpStatusException(
+                        UNKNOWN_TARGET_STATUS, "run " + runId + " has no " + targetName + " on this agent"));
         call.request()
                 .toNetSocket()
-                .onSuccess(socket -> proxy.acceptTunnel(socket, port))
+                .onSuccess(socket -> proxy.acceptTunnel(socket, destination))
                 .onFailure(call::fail);
     }
 }

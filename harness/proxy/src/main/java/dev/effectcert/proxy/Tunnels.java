@@ -62,8 +62,8 @@ final class Tunnels {
         }
     }
 
-    /** Opens a tunnel to {@code target} as the server of {@code connection}, and retries for the outage timeout. */
-    void connectServer(EventLoop eventLoop, Address address, LinkTarget target, Connection connection) {
+    /** Opens a tunnel to {@code target}, which {@link TunnelServer} formats, as the server of {@code connection}, and retries for the outage timeout. */
+    void connectServer(EventLoop eventLoop, Address address, String target, Connection connection) {
         new Opening(eventLoop, address, target, connection).startAttempt();
     }
 
@@ -96,10 +96,10 @@ final class Tunnels {
         private final long startNs = recorder.getTimeNs();
         private final EventLoop eventLoop;
         private final Address address;
-        private final LinkTarget target;
+        private final String target;
         private final Connection connection;
 
-        Opening(EventLoop eventLoop, Address address, LinkTarget target, Connection connection) {
+        Opening(EventLoop eventLoop, Address address, String target, Connection connection) {
             this.eventLoop = eventLoop;
             this.address = address;
             this.target = target;

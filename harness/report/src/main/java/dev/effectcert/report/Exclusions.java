@@ -90,6 +90,10 @@ final class Exclusions {
         if (manifest.services().isEmpty()) {
             exclusions.add("Faults of a store or of the links to it: the manifest declares no service.");
         }
+        if (manifest.needsNodeNamespaces()) {
+            exclusions.add(
+                    "Failovers: no fault hits one member of a service, or the links between members. So a manifest with replicas or ports cannot certify.");
+        }
         for (RequirementResult row : verdict.requirements()) {
             String feature = Formats.capitalizeText(row.id().getCode().replace('-', ' '));
             if (row.reason() == Reason.CAPABILITY_NOT_DECLARED) {

@@ -53,6 +53,11 @@ public record Manifest(
         return ownership == OwnershipKind.CONNECTION;
     }
 
+    /** Returns whether each host and each member of a service runs in a network namespace of its own. */
+    public boolean needsNodeNamespaces() {
+        return services.stream().anyMatch(ServiceSpec::hasMemberAddresses);
+    }
+
     public List<String> listImages() {
         return Stream.concat(
                         Stream.ofNullable(host.image()),

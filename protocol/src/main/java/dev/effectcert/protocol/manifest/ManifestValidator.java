@@ -5,8 +5,11 @@ import dev.effectcert.protocol.config.FieldChecks;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -16,12 +19,18 @@ import org.jspecify.annotations.Nullable;
 final class ManifestValidator {
     private static final int MAX_NAME_LENGTH = 200;
     private static final int MAX_SERVICES = 8;
+    private static final int MAX_REPLICAS = 15;
+    private static final int MAX_PORTS = 16;
+    private static final String NAME_PATTERN = "[A-Za-z][\\w-]{0,39}";
+    private static final String NAME_RULE =
+            "must be a letter followed by at most 39 letters, digits, hyphens or underscores";
     // No profile bounds it, and sums of nanoseconds must fit in a long.
     private static final Duration MAX_STEP_TIMEOUT = Duration.ofDays(3650);
 
     private final FieldChecks checks;
     private final Manifest manifest;
-    // Grows in start order: a service sees the ports of earlier services, and a host sees all.
+    private final Set<String> memberNames = new HashSet<>();
+    // Grows in start order: a service sees every address and the ports of earlier services, and a host sees all.
     private final SortedSet<String> variables = new TreeSet<>(List.of(
             EnvironmentVariables.PORT,
             EnvironmentVariables.DATA_DIRECTORY,
@@ -87,16 +96,71 @@ final class ManifestValidator {
                 "ownership",
                 "is connection, which needs a service for the owner to connect to");
         for (int index = 0; index < manifest.services().size(); index++) {
+            validateMembers("services[" + index + "]", manifest.services().get(index));
+        }
+        for (int index = 0; index < manifest.services().size(); index++) {
             validateService("services[" + index + "]", manifest.services().get(index));
         }
         validateHost(manifest.host());
     }
 
-    private void validateService(String path, ServiceSpec service) {
+    /** Adds the variables with the members' addresses, which every process gets. */
+    private void validateMembers(String path, ServiceSpec service) {
+        checks.require(service.name().matches(NAME_PATTERN), path + ".name", NAME_RULE);
+        checks.requireRange(path + ".replicas", service.countMembers(), 1, MAX_REPLICAS);
+        if (!service.hasMemberAddresses()) {
+            return;
+        }
         checks.require(
-                service.name().matches("[A-Za-z][\\w-]{0,39}"),
-                path + ".name",
-                "must be a letter followed by at most 39 letters, digits, hyphens or underscores");
+                service.builtIn() == null,
+                path + (service.replicas() == null ? ".ports" : ".replicas"),
+                "excludes builtIn, which is one server with one port; use command for a cluster");
+        variables.add(EnvironmentVariables.IP);
+        for (int index = 0; index < service.countMembers(); index++) {
+            addVariable(path + ".name", service.name(), EnvironmentVariables.getMemberIpName(service.name(), index));
+            memberNames.add(service.formatMemberName(index));
+        }
+        Map<String, Integer> ports = service.ports();
+        if (ports == null) {
+            addAddressVariables(path + ".name", service, null);
+            return;
+        }
+        checks.require(
+                !ports.isEmpty() && ports.size() <= MAX_PORTS,
+                path + ".ports",
+                "must have 1 to " + MAX_PORTS + " entries");
+        Set<Integer> numbers = new HashSet<>();
+        ports.forEach((name, port) -> {
+            String field = path + ".ports." + name;
+            checks.require(name.matches(NAME_PATTERN), field, "the name " + NAME_RULE);
+            checks.requireRange(field, port, 1, 65_535);
+            checks.require(numbers.add(port), field, port + " is also the number of another port of this service");
+            addAddressVariables(field, service, name);
+        });
+    }
+
+    private void addAddressVariables(String field, ServiceSpec service, @Nullable String portName) {
+        String name = Objects.requireNonNullElse(portName, service.name());
+        addVariable(field, name, EnvironmentVariables.getAddressesName(service.name(), portName, false));
+        if (service.claimLink()) {
+            addVariable(field, name, EnvironmentVariables.getAddressesName(service.name(), portName, true));
+        }
+    }
+
+    private void addVariable(String field, String name, String variable) {
+        checks.require(
+                variables.add(variable),
+                field,
+                "\"%s\" gives the same variable name as an earlier service or port: %s".formatted(name, variable));
+    }
+
+    private void validateService(String path, ServiceSpec service) {
+        if (service.hasMemberAddresses()) {
+            variables.add(EnvironmentVariables.MEMBER_INDEX);
+        }
+        if (service.ports() != null) {
+            variables.remove(EnvironmentVariables.PORT);
+        }
         validateImage(path, service.image());
         if (service.builtIn() == null) {
             checks.require(
@@ -124,12 +188,18 @@ final class ManifestValidator {
         }
         validateProcess(path, service.environment(), service.startTimeout());
         validatePlaceholders(path + ".readinessCommand", service.readinessCommand());
-        boolean isUnique = variables.add(EnvironmentVariables.getServicePortName(service.name()))
-                && (!service.claimLink() || variables.add(EnvironmentVariables.getClaimPortName(service.name())));
-        checks.require(
-                isUnique,
-                path + ".name",
-                "\"" + service.name() + "\" gives the same variable name as an earlier service");
+        variables.remove(EnvironmentVariables.MEMBER_INDEX);
+        variables.add(EnvironmentVariables.PORT);
+        if (!service.hasMemberAddresses()) {
+            checks.require(
+                    !memberNames.contains(service.name()),
+                    path + ".name",
+                    "\"" + service.name() + "\" is also the name of a member of another service");
+            addVariable(path + ".name", service.name(), EnvironmentVariables.getServicePortName(service.name()));
+            if (service.claimLink()) {
+                addVariable(path + ".name", service.name(), EnvironmentVariables.getClaimPortName(service.name()));
+            }
+        }
     }
 
     private void validateHost(HostSpec host) {

@@ -91,6 +91,23 @@ class ManifestsTest {
             claimLink: true | arguments: [a]           | services[0].arguments: needs builtIn
             claimLink: true | maxConnections: 9        | services[0].maxConnections: needs builtIn: postgresql
             command: [./db] | builtIn: postgresql, maxConnections: 3 | services[0].maxConnections: must be from 4
+            claimLink: true | replicas: 0              | services[0].replicas: must be from 1 to 15
+            claimLink: true | replicas: 16             | services[0].replicas: must be from 1 to 15
+            claimLink: true | replicas: three          | services[0].replicas: expected an integer
+            claimLink: true | claimLink: true, replicas: 3 | host.command: ${EFFECTCERT_SERVICE_DB_CLAIM_PORT} is not defined
+            command: [./db] | builtIn: redis, replicas: 3 | services[0].replicas: excludes builtIn
+            command: [./db] | builtIn: redis, ports: {a: 1} | services[0].ports: excludes builtIn
+            claimLink: true | ports: [8080]            | services[0].ports: expected a mapping
+            claimLink: true | ports: {}                | services[0].ports: must have 1 to 16 entries
+            claimLink: true | ports: {a: }             | services[0].ports.a: a value is required
+            claimLink: true | ports: {a: 65536}        | services[0].ports.a: must be from 1 to
+            claimLink: true | ports: {a b: 1}          | services[0].ports.a b: the name must be a letter
+            claimLink: true | ports: {a: 1, b: 1}      | services[0].ports.b: 1 is also the number of another port
+            claimLink: true | ports: {a-b: 1, a_b: 2}  | services[0].ports.a_b: "a_b" gives the same variable name
+            [./db]          | [./db, "${EFFECTCERT_PORT}"], ports: {a: 1} | services[0].command: ${EFFECTCERT_PORT} is not defined
+            [./db]          | [./db, "${EFFECTCERT_IP}"] | services[0].command: ${EFFECTCERT_IP} is not defined
+            [./db]          | [./db, "${EFFECTCERT_SERVICE_DB_2_IP}"], replicas: 2 | services[0].command: ${EFFECTCERT_SERVICE_DB_2_IP} is not defined
+            services:       | services:\\n  - {name: a-0, command: [a]}\\n  - {name: a, command: [a], replicas: 1} | services[0].name: "a-0" is also the name of a member
             claimLink: true | claimLink: maybe         | services[0].claimLink: expected true or false
             claimLink: true | claimLink: false         | host.command: ${EFFECTCERT_SERVICE_DB_CLAIM_PORT} is not defined
             claimLink: true | startTimeout: 1h         | services[0].startTimeout: must be from 1s to 30m, but is 1h

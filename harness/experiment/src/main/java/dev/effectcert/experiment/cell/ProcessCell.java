@@ -101,7 +101,7 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     /** Blocks until the services and the hosts are ready. */
     void startProcesses() {
-        deployment.startServices();
+        deployment.startServices(proxy);
         deployment.startHosts(proxy, IntStream.range(0, HOST_COUNT).boxed().toList());
     }
 

@@ -13,6 +13,7 @@ import dev.effectcert.gateway.HttpGateway;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.Topology;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.engine.HostClient;
@@ -41,6 +42,7 @@ final class CheckDeployment implements AutoCloseable {
     private final RunContext context;
     private final Deployment deployment;
     private final LinkProxy proxy;
+    private final LinkLog linkLog;
     private volatile @Nullable Throwable taskFailure;
 
     CheckDeployment(
@@ -64,6 +66,8 @@ final class CheckDeployment implements AutoCloseable {
                 share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx, StartPolicy.SINGLE_ROUND);
         deployment = context.createMainDeployment(directory, sandbox, HOSTS.size());
         proxy = context.openProxy(deployment, new JsonClient(vertx, credentials), Duration.ZERO);
+        linkLog = new LinkLog(new Topology(manifest, HOSTS.size()));
+        proxy.setLinkListener(linkLog::addLink);
     }
 
     RunContext getContext() {
@@ -83,7 +87,12 @@ final class CheckDeployment implements AutoCloseable {
     }
 
     void startServices() {
-        deployment.startServices();
+        deployment.startServices(proxy);
+    }
+
+    /** It stays empty unless the processes have network namespaces of their own. */
+    LinkLog getLinkLog() {
+        return linkLog;
     }
 
     void checkLinks() {

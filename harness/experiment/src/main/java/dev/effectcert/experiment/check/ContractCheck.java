@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Tries each part of the engine contract once, on two hosts. It certifies nothing. The calling thread owns it. */
 public final class ContractCheck {
@@ -105,6 +106,10 @@ public final class ContractCheck {
         runPart("host-restart", "status", () -> workflows.checkRestart(deployment::restartHosts));
         runPart("execution-id", "gate", () -> steps.checkExecutionId(deployment::restartHosts));
         runPart("service-restart", "host-restart", () -> workflows.checkRestart(deployment::restartServices));
+        if (plan.getManifest().needsNodeNamespaces()) {
+            LinkLog links = deployment.getLinkLog();
+            runPart("topology", "health", links::requirePermittedLinks, links::describeLinks);
+        }
     }
 
     private String measureTimings() {
@@ -126,6 +131,11 @@ public final class ContractCheck {
     }
 
     private void runPart(String part, String prerequisite, Runnable check) {
+        runPart(part, prerequisite, check, () -> "");
+    }
+
+    /** {@code description} gives the message of a part that has passed. */
+    private void runPart(String part, String prerequisite, Runnable check, Supplier<String> description) {
         if (!passedParts.contains(prerequisite)) {
             listener.accept(new PartResult(part, State.SKIPPED, "needs " + prerequisite));
             return;
@@ -139,7 +149,8 @@ public final class ContractCheck {
         } else {
             passedParts.add(part);
         }
-        listener.accept(new PartResult(part, message.isPresent() ? State.FAILED : State.OK, message.orElse("")));
+        listener.accept(
+                new PartResult(part, message.isPresent() ? State.FAILED : State.OK, message.orElseGet(description)));
     }
 
     private Optional<String> findViolation(Runnable check) {

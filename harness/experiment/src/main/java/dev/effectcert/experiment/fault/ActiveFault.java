@@ -55,12 +55,7 @@ public final class ActiveFault {
             log.recordEnd(fault.id());
         }
 
-        if (fault.role() == Fault.Role.SERVICES) {
-            // A service may depend on those before it.
-            targets.forEach(Supervisor::restoreReadiness);
-        } else {
-            tasks.runInParallel(targets, Supervisor::restoreReadiness);
-        }
+        Supervisor.restoreInStartOrder(targets, tasks);
         log.recordEnd(fault.id());
         targets.forEach(Supervisor::releaseReservation);
     }

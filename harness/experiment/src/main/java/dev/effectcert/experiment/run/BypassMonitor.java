@@ -53,6 +53,9 @@ public final class BypassMonitor {
 
     /** Disregards the connections that have ended so far, which include the readiness checks. */
     public void startMonitoring(TaskScope tasks) {
+        if (deployment.hasNodeNamespaces()) {
+            return;
+        }
         var _ = pollDirectConnections();
         result = tasks.forkCall(this::awaitBypass);
     }

@@ -1,11 +1,16 @@
 package dev.effectcert.experiment.run;
 
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.Topology;
 import dev.effectcert.protocol.manifest.ServiceSpec;
+import dev.effectcert.proxy.HostLinks;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.LinkRoutes;
 import dev.effectcert.proxy.LinkTarget;
 import dev.effectcert.proxy.Route;
 import dev.effectcert.supervisor.engine.EngineLauncher;
+import dev.effectcert.supervisor.engine.IsolatedNode;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.Waits;
@@ -20,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +39,9 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     private final DeploymentContext context;
     private final LinkRoutes remoteRoutes;
     private final EngineLauncher launcher;
+    private final Topology topology;
     private final LivenessMonitor livenessMonitor;
+    private final AtomicBoolean hasSocketFailure = new AtomicBoolean();
     private final List<Service> services = new CopyOnWriteArrayList<>();
     private final SortedMap<Integer, Host> hosts = new ConcurrentSkipListMap<>();
 
@@ -41,27 +50,25 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         this.context = context;
         this.launcher = launcher;
         this.remoteRoutes = remoteRoutes;
+        topology = new Topology(context.manifest(), launcher.getHostCount());
         livenessMonitor = new LivenessMonitor(context, this);
     }
 
-    /** Starts the services in manifest order. */
-    public void startServices() {
+    /** Starts the services in manifest order, and the members of each together. */
+    public void startServices(LinkProxy proxy) {
         for (ServiceSpec spec : context.manifest().services()) {
-            services.add(new Service(
-                    context.namePrefix(),
-                    spec,
-                    services,
-                    launcher,
-                    context.tasks(),
-                    context.gateway().getRecorder()));
-            services.getLast().ensureRunning();
+            List<Service> members = IntStream.range(0, spec.countMembers())
+                    .mapToObj(index -> createMember(proxy, spec, index))
+                    .toList();
+            services.addAll(members);
+            context.tasks().runInParallel(members, Service::ensureRunning);
         }
     }
 
     public void startHosts(LinkProxy proxy, List<Integer> indexes) {
         Semaphore starts = new Semaphore(MAX_CONCURRENT_STARTS);
         context.tasks().runInParallel(indexes, index -> {
-            Host host = new Host(index, context, launcher, proxy.openLinks(index), services);
+            Host host = createHost(proxy, index);
             hosts.put(index, host);
             Waits.acquirePermit(starts);
             CompletableFuture<?> start = context.tasks().forkTask(host::ensureRunning);
@@ -83,6 +90,12 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         return livenessMonitor;
     }
 
+    /** Returns whether each process has a network namespace of its own, so that no TCP connection can bypass the proxy. */
+    public boolean hasNodeNamespaces() {
+        return context.manifest().needsNodeNamespaces();
+    }
+
+    /** Returns every member of every service, in start order. */
     public List<Service> getServices() {
         return List.copyOf(services);
     }
@@ -106,7 +119,9 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
 
     /** Describes an open connection from a host to a service that does not pass through the proxy, if there is one. */
     public Optional<String> findProxyBypass() {
-        return ProxyBypasses.findBypass(getHosts(), services);
+        return hasNodeNamespaces()
+                ? UnixBypasses.findBypassAcrossNamespaces(getHosts(), services)
+                : ProxyBypasses.findBypass(getHosts(), services);
     }
 
     public int countReadyHosts() {
@@ -135,5 +150,40 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         launcher.close();
         hosts.values().forEach(Host::close);
         services.forEach(Service::close);
+    }
+
+    private Service createMember(LinkProxy proxy, ServiceSpec spec, int index) {
+        IsolatedNode node = isolateNode(NodeId.ofMember(spec.name(), index));
+        if (node != null) {
+            proxy.openMemberLinks(node.id(), node.namespace().getNetwork());
+        }
+        return new Service(
+                context.namePrefix(),
+                spec,
+                services,
+                launcher,
+                context.tasks(),
+                context.gateway().getRecorder(),
+                node);
+    }
+
+    private Host createHost(LinkProxy proxy, int index) {
+        IsolatedNode node = isolateNode(NodeId.ofHost(index));
+        HostLinks links = node == null
+                ? proxy.openLinks(index)
+                : proxy.openLinks(index, node.namespace().getNetwork());
+        return new Host(index, context, launcher, links, services, node);
+    }
+
+    /** Returns null if the processes share one network. */
+    private @Nullable IsolatedNode isolateNode(NodeId node) {
+        return hasNodeNamespaces() ? launcher.isolateNode(topology, node, this::recordSocketFailure) : null;
+    }
+
+    /** The engine sees a refused connection, which no fault explains. One record blocks the run. */
+    private void recordSocketFailure(RuntimeException failure) {
+        if (hasSocketFailure.compareAndSet(false, true)) {
+            context.gateway().getRecorder().recordEvent(new HarnessFailed(String.valueOf(failure.getMessage())));
+        }
     }
 }

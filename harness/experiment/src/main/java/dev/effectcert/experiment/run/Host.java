@@ -7,6 +7,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.monitor.HostMonitor;
 import dev.effectcert.gateway.DeploymentGateway;
+import dev.effectcert.gateway.GatewayListener;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.secret.ManifestSecrets;
@@ -15,6 +16,7 @@ import dev.effectcert.supervisor.engine.EngineCommand;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.HostClient;
 import dev.effectcert.supervisor.engine.Incarnation;
+import dev.effectcert.supervisor.engine.IsolatedNode;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.Deadline;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One engine host. Its port, links and data directory are kept across restarts. */
 public final class Host extends Supervisor {
@@ -32,20 +35,33 @@ public final class Host extends Supervisor {
     private final DeploymentContext context;
     private final DeploymentGateway gateway;
     private final Recorder recorder;
+    /** Null unless the host has a network namespace of its own. */
+    private final @Nullable GatewayListener gatewayListener;
+
     private final HostLinks links;
     private final HostClient client;
     private final HostMonitor monitor;
 
-    Host(int index, DeploymentContext context, EngineLauncher launcher, HostLinks links, List<Service> services) {
-        super(launcher, context.tasks(), context.manifest().host().startTimeout(), services);
+    Host(
+            int index,
+            DeploymentContext context,
+            EngineLauncher launcher,
+            HostLinks links,
+            List<Service> services,
+            @Nullable IsolatedNode node) {
+        super(launcher, context.tasks(), context.manifest().host().startTimeout(), services, node);
         this.index = index;
-        hasRemoteServices = services.size() < context.manifest().services().size();
+        hasRemoteServices = services.isEmpty() && !context.manifest().services().isEmpty();
         this.links = links;
         this.context = context;
         gateway = context.gateway();
+        gatewayListener = node == null
+                ? null
+                : gateway.openListener(getNetwork(), node.topology().getGatewayPort());
         recorder = gateway.getRecorder();
         client = new HostClient(
                 context.vertx(),
+                node == null ? null : getNetwork(),
                 getPort(),
                 context.requestTimeout(),
                 ManifestSecrets.fromManifest(context.manifest()).createRedactor());
@@ -87,6 +103,9 @@ public final class Host extends Supervisor {
     @Override
     public void close() {
         client.close();
+        if (gatewayListener != null) {
+            gatewayListener.close();
+        }
         super.close();
     }
 
@@ -94,10 +113,12 @@ public final class Host extends Supervisor {
     protected EngineCommand prepareStart(int incarnation) {
         Sender sender = new Sender(index, incarnation);
         Map<String, String> variables = new HashMap<>(links.getEnvironment());
-        variables.put(EnvironmentVariables.PORT, Integer.toString(getPort()));
+        variables.putAll(createNetworkVariables());
         variables.put(EnvironmentVariables.HOST_ID, Integer.toString(index));
         variables.put(EnvironmentVariables.INCARNATION, Integer.toString(incarnation));
-        variables.put(EnvironmentVariables.GATEWAY_URL, gateway.getUrl());
+        variables.put(
+                EnvironmentVariables.GATEWAY_URL,
+                gatewayListener == null ? gateway.getUrl() : gatewayListener.getUrl());
         variables.put(EnvironmentVariables.GATEWAY_TOKEN, gateway.issueCredential(sender));
         recorder.recordEvent(new HostStarting(sender));
         monitor.observeLinks(sender);

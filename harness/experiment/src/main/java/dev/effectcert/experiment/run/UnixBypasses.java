@@ -1,6 +1,5 @@
 package dev.effectcert.experiment.run;
 
-import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.proxy.UnixSocketTable;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.sandbox.network.UnixPeers;
@@ -29,6 +28,15 @@ final class UnixBypasses {
         });
     }
 
+    /** A socket file crosses network namespaces, but each process's sockets are listed only in its own. */
+    static Optional<String> findBypassAcrossNamespaces(Collection<Host> hosts, List<Service> services) {
+        return services.stream()
+                .map(service -> new UnixBypasses(List.of(service)))
+                .filter(bypasses -> !bypasses.serviceNamesByAddress.isEmpty())
+                .flatMap(bypasses -> hosts.stream().flatMap(host -> bypasses.findBypassInOwnNamespace(host).stream()))
+                .findFirst();
+    }
+
     /** Identifies the sockets that are open on those addresses. It reads nothing if there is no address. */
     Set<String> listServiceSockets() {
         return readSockets()
@@ -41,6 +49,12 @@ final class UnixBypasses {
                 .flatMap(sockets -> hosts.stream()
                         .flatMap(host -> findBypass(sockets, host).stream())
                         .findFirst());
+    }
+
+    private Optional<String> findBypassInOwnNamespace(Host host) {
+        return host.listProcessDirectories().stream()
+                .findFirst()
+                .flatMap(process -> findBypass(UnixSocketTable.readNamespace(process), host));
     }
 
     private Optional<String> findBypass(UnixSocketTable sockets, Host host) {
@@ -61,7 +75,7 @@ final class UnixBypasses {
     private String describeBypass(Host host, String address) {
         String serviceName = Objects.requireNonNull(serviceNamesByAddress.get(address));
         return ("host %d bypasses the link proxy: it is connected to a Unix socket of service %s,"
-                        + " so no fault can reach that traffic. Make its client use only TCP, to 127.0.0.1 and %s")
-                .formatted(host.getIndex(), serviceName, EnvironmentVariables.getServicePortName(serviceName));
+                        + " so no fault can reach that traffic. Make its client use only TCP, to the ports or addresses in its variables")
+                .formatted(host.getIndex(), serviceName);
     }
 }

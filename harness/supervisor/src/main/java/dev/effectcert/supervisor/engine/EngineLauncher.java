@@ -1,5 +1,7 @@
 package dev.effectcert.supervisor.engine;
 
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.Topology;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.manifest.Placeholders;
@@ -9,6 +11,7 @@ import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
 import dev.effectcert.supervisor.task.StartPolicy;
 import dev.effectcert.transport.Network;
 import java.io.IOException;
@@ -23,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,7 @@ public final class EngineLauncher implements AutoCloseable {
     private final int hostCount;
     private final Supplier<ManifestSecrets> secretsFactory;
     private final Set<ProcessGroup> processes = ConcurrentHashMap.newKeySet();
+    private final Set<NodeNamespace> namespaces = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ProcessClocks clocks;
     private volatile StartPolicy startPolicy = StartPolicy.SINGLE_ROUND;
     private volatile boolean closed;
@@ -66,6 +71,30 @@ public final class EngineLauncher implements AutoCloseable {
         return sandbox.getNetwork();
     }
 
+    public int getHostCount() {
+        return hostCount;
+    }
+
+    /**
+     * Creates the network namespace of {@code node}, which is closed with this launcher.
+     *
+     * @param failureHandler is told of each socket that cannot be opened in it
+     */
+    public IsolatedNode isolateNode(Topology topology, NodeId node, Consumer<RuntimeException> failureHandler) {
+        NodeNamespace namespace;
+        try {
+            namespace = sandbox.getNodeNamespaces().createNamespace(topology, node, failureHandler);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+        namespaces.add(namespace);
+        if (closed) {
+            namespace.close();
+            throw new CancellationException("the launcher is closed");
+        }
+        return new IsolatedNode(node, topology, namespace);
+    }
+
     /** Preloads the libfaketime {@code library} into each process that starts from now on. */
     public ProcessClocks enableClockShifts(Path library, boolean shiftsMonotonic) {
         ProcessClocks openedClocks = runDirectory.openClocks(library, shiftsMonotonic);
@@ -82,10 +111,10 @@ public final class EngineLauncher implements AutoCloseable {
         }
     }
 
-    ProcessGroup launchProcess(EngineCommand command) {
+    ProcessGroup launchProcess(EngineCommand command, @Nullable NodeNamespace namespace) {
         ProcessGroup process;
         try {
-            process = ProcessGroup.start(createSpec(command));
+            process = ProcessGroup.start(createSpec(command, namespace));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot launch " + command.processName() + ": " + e.getMessage(), e);
         }
@@ -140,6 +169,7 @@ public final class EngineLauncher implements AutoCloseable {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             processes.forEach(process -> executor.execute(process::close));
         }
+        namespaces.forEach(NodeNamespace::close);
     }
 
     /** In a sandbox, the leader of {@code group} is the agent's own shell. */
@@ -150,7 +180,7 @@ public final class EngineLauncher implements AutoCloseable {
                 .toList();
     }
 
-    private ProcessSpec createSpec(EngineCommand command) throws IOException {
+    private ProcessSpec createSpec(EngineCommand command, @Nullable NodeNamespace namespace) throws IOException {
         String name = command.processName();
         Path dataDirectory = runDirectory.createDataDirectory(name);
         Path logDirectory = runDirectory.createLogDirectory(name);
@@ -166,7 +196,7 @@ public final class EngineLauncher implements AutoCloseable {
                 .toList();
         ProcessSpec spec = new ProcessSpec(
                 arguments, environment, buildDirectory, runDirectory.getOutputFile(name), MAX_OUTPUT_BYTES);
-        return sandbox.confineProcess(spec, command.image(), List.of(dataDirectory, logDirectory));
+        return sandbox.confineProcess(spec, command.image(), List.of(dataDirectory, logDirectory), namespace);
     }
 
     private Map<String, String> createVariables(EngineCommand command) {

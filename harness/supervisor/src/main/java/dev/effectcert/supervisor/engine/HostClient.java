@@ -8,6 +8,8 @@ import dev.effectcert.protocol.Routes;
 import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.protocol.WorkflowStatus;
+import dev.effectcert.transport.Network;
+import dev.effectcert.transport.NetworkAlias;
 import dev.effectcert.transport.VertxRuntime;
 import io.netty.channel.ConnectTimeoutException;
 import io.vertx.core.Context;
@@ -23,6 +25,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -37,6 +40,8 @@ public final class HostClient implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 64;
 
     private final Context eventLoop;
+    private final @Nullable NetworkAlias alias;
+    private final @Nullable SocketAddress server;
     private final Duration timeout;
     private final UnaryOperator<String> redactor;
     private final HttpClient client;
@@ -68,6 +73,14 @@ public final class HostClient implements AutoCloseable {
 
     /** {@code redactor} applies to each quoted response body, because the quotation becomes evidence. */
     public HostClient(Vertx vertx, int port, Duration timeout, UnaryOperator<String> redactor) {
+        this(vertx, null, port, timeout, redactor);
+    }
+
+    /** The host listens in {@code network} or, if that is null, in the network of {@code vertx}. */
+    public HostClient(
+            Vertx vertx, @Nullable Network network, int port, Duration timeout, UnaryOperator<String> redactor) {
+        alias = network == null ? null : new NetworkAlias(network);
+        server = alias == null ? null : alias.getAddress(port);
         this.redactor = redactor;
         this.timeout = timeout;
         eventLoop = vertx.getOrCreateContext();
@@ -143,6 +156,9 @@ public final class HostClient implements AutoCloseable {
     @Override
     public void close() {
         VertxRuntime.awaitResult(Future.join(client.close(), healthClient.close()));
+        if (alias != null) {
+            alias.close();
+        }
     }
 
     private static HttpClient createClient(Vertx vertx, int port) {
@@ -175,8 +191,11 @@ public final class HostClient implements AutoCloseable {
 
     private Future<Response> awaitResponse(
             HttpClient pool, HttpMethod method, String path, @Nullable Buffer body, Duration responseTimeout) {
-        RequestOptions options =
-                new RequestOptions().setMethod(method).setURI(path).setConnectTimeout(responseTimeout.toMillis());
+        RequestOptions options = new RequestOptions()
+                .setServer(server)
+                .setMethod(method)
+                .setURI(path)
+                .setConnectTimeout(responseTimeout.toMillis());
         Promise<Response> result = Promise.promise();
         eventLoop.runOnContext(_ -> {
             long timerId = eventLoop

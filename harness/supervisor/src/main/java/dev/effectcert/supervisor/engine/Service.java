@@ -12,7 +12,6 @@ import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -21,21 +20,22 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A process that all hosts share, such as the engine's database. */
+/** A process that all hosts share, such as the engine's database, or one member of a cluster. */
 public final class Service extends Supervisor {
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final Duration READINESS_COMMAND_DELAY = Duration.ofMillis(100);
 
+    private final String name;
     private final String processName;
     private final ServiceSpec spec;
     private final List<String> startCommand;
     private final List<String> readinessCommand;
-    private final EngineLauncher launcher;
     private final Recorder recorder;
     private final Map<String, String> variables = new HashMap<>();
 
-    /** A service reaches {@code earlierServices} directly, since faults apply only to the links of hosts. */
+    /** Creates a service in the network of {@code launcher}, where it reaches {@code earlierServices} directly. */
     public Service(
             String namePrefix,
             ServiceSpec spec,
@@ -43,10 +43,22 @@ public final class Service extends Supervisor {
             EngineLauncher launcher,
             TaskScope tasks,
             Recorder recorder) {
-        super(launcher, tasks, spec.startTimeout(), earlierServices);
-        processName = namePrefix + "service-" + spec.name();
+        this(namePrefix, spec, earlierServices, launcher, tasks, recorder, null);
+    }
+
+    /** With {@code node}, creates that member of the service. */
+    public Service(
+            String namePrefix,
+            ServiceSpec spec,
+            List<Service> earlierServices,
+            EngineLauncher launcher,
+            TaskScope tasks,
+            Recorder recorder,
+            @Nullable IsolatedNode node) {
+        super(launcher, tasks, spec.startTimeout(), earlierServices, node);
+        name = spec.formatMemberName(node == null ? 0 : node.id().index());
+        processName = namePrefix + "service-" + name;
         this.spec = spec;
-        this.launcher = launcher;
         this.recorder = recorder;
         BuiltInService builtIn = spec.builtIn();
         if (builtIn == null) {
@@ -62,8 +74,8 @@ public final class Service extends Supervisor {
                     ServiceScripts.MAX_CONNECTIONS_VARIABLE,
                     spec.maxConnections().toString());
         }
-        variables.put(EnvironmentVariables.PORT, Integer.toString(getPort()));
-        for (Service earlier : earlierServices) {
+        variables.putAll(createNetworkVariables());
+        for (Service earlier : node == null ? earlierServices : List.<Service>of()) {
             String port = Integer.toString(earlier.getPort());
             variables.put(EnvironmentVariables.getServicePortName(earlier.getName()), port);
             if (earlier.spec.claimLink()) {
@@ -72,8 +84,9 @@ public final class Service extends Supervisor {
         }
     }
 
+    /** Returns the name of the service or, if it has several addresses, of this member. */
     public String getName() {
-        return spec.name();
+        return name;
     }
 
     /**
@@ -82,9 +95,9 @@ public final class Service extends Supervisor {
      */
     public boolean answersEmptyConnection(Duration timeout) {
         int timeoutMs = Math.toIntExact(timeout.toMillis());
-        try (SocketChannel channel = launcher.getNetwork().openSocket()) {
+        try (SocketChannel channel = getNetwork().openSocket()) {
             Socket socket = channel.socket();
-            socket.connect(getAddress(), timeoutMs);
+            socket.connect(getAddresses().getFirst(), timeoutMs);
             socket.setSoTimeout(timeoutMs);
             try {
                 socket.shutdownOutput();
@@ -111,9 +124,9 @@ public final class Service extends Supervisor {
     @Override
     protected boolean checkReadiness(Deadline deadline) {
         if (readinessCommand.isEmpty()) {
-            return acceptsConnection();
+            return getAddresses().stream().allMatch(this::acceptsConnection);
         }
-        try (ProcessGroup probe = launcher.launchProcess(createCommand(readinessCommand))) {
+        try (ProcessGroup probe = launchProcess(createCommand(readinessCommand))) {
             if (Waits.awaitCompletion(probe.onExit(), deadline.getRemainingTime())
                     && Waits.awaitResult(probe.onExit()) == 0) {
                 return true;
@@ -121,6 +134,20 @@ public final class Service extends Supervisor {
         }
         Waits.sleepFor(READINESS_COMMAND_DELAY);
         return false;
+    }
+
+    @Override
+    protected String describeAddresses() {
+        if (!spec.hasMemberAddresses()) {
+            return super.describeAddresses();
+        }
+        List<String> refusingAddresses = getAddresses().stream()
+                .filter(address -> !acceptsConnection(address))
+                .map(address -> address.getAddress().getHostAddress() + ":" + address.getPort())
+                .toList();
+        return refusingAddresses.isEmpty()
+                ? "its readinessCommand"
+                : String.join(" and ", refusingAddresses) + " (a member must listen at EFFECTCERT_IP or 0.0.0.0)";
     }
 
     @Override
@@ -139,13 +166,9 @@ public final class Service extends Supervisor {
         return new EngineCommand(processName, spec.image(), command, spec.environment(), variables);
     }
 
-    private InetSocketAddress getAddress() {
-        return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), getPort());
-    }
-
-    private boolean acceptsConnection() {
-        try (SocketChannel channel = launcher.getNetwork().openSocket()) {
-            channel.socket().connect(getAddress(), CONNECT_TIMEOUT_MS);
+    private boolean acceptsConnection(InetSocketAddress address) {
+        try (SocketChannel channel = getNetwork().openSocket()) {
+            channel.socket().connect(address, CONNECT_TIMEOUT_MS);
             return true;
         } catch (IOException e) {
             return false;

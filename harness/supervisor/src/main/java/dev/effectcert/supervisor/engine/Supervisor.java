@@ -1,15 +1,23 @@
 package dev.effectcert.supervisor.engine;
 
+import dev.effectcert.plan.Topology;
+import dev.effectcert.protocol.EnvironmentVariables;
+import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
+import dev.effectcert.transport.Network;
 import dev.effectcert.transport.PortReservation;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +35,35 @@ public abstract class Supervisor implements AutoCloseable {
     private final TaskScope tasks;
     private final Duration startTimeout;
     private final List<Service> dependencies;
-    private final PortReservation port = PortReservation.reserve();
+    private final @Nullable IsolatedNode node;
+    /** Null for an isolated node, whose ports no other process can take. */
+    private final @Nullable PortReservation port;
+
+    private final List<InetSocketAddress> addresses;
     private final Semaphore reservation = new Semaphore(1);
     private final AtomicInteger unrequestedExitCount = new AtomicInteger();
     private volatile @Nullable Incarnation current;
     private volatile boolean shutDown;
 
     protected Supervisor(EngineLauncher launcher, TaskScope tasks, Duration startTimeout, List<Service> dependencies) {
+        this(launcher, tasks, startTimeout, dependencies, null);
+    }
+
+    /** Without {@code node}, the process shares the launcher's network and gets a free port. */
+    protected Supervisor(
+            EngineLauncher launcher,
+            TaskScope tasks,
+            Duration startTimeout,
+            List<Service> dependencies,
+            @Nullable IsolatedNode node) {
+        this.node = node;
+        if (node == null) {
+            port = PortReservation.reserve();
+            addresses = List.of(new InetSocketAddress(Topology.LOCALHOST, port.getPort()));
+        } else {
+            port = null;
+            addresses = node.listAddresses();
+        }
         this.launcher = launcher;
         this.tasks = tasks;
         this.startTimeout = startTimeout;
@@ -53,8 +83,40 @@ public abstract class Supervisor implements AutoCloseable {
         return START_RETRY_DELAY;
     }
 
+    /** Restores each of {@code processes} after those that it may depend on. The members of a service start together. */
+    public static void restoreInStartOrder(List<? extends Supervisor> processes, TaskScope tasks) {
+        Map<Integer, List<Supervisor>> groups = processes.stream()
+                .collect(Collectors.groupingBy(
+                        (Supervisor process) -> process.dependencies.size(), TreeMap::new, Collectors.toList()));
+        groups.values().forEach(group -> tasks.runInParallel(group, Supervisor::restoreReadiness));
+    }
+
+    /** Returns the lowest of the ports on which the process listens. */
     public int getPort() {
-        return port.getPort();
+        return addresses.getFirst().getPort();
+    }
+
+    /** Returns the network in which the process listens. */
+    public Network getNetwork() {
+        return node == null ? launcher.getNetwork() : node.namespace().getNetwork();
+    }
+
+    protected List<InetSocketAddress> getAddresses() {
+        return addresses;
+    }
+
+    /** Returns the variables that tell the process where to listen and, in a namespace of its own, where to connect. */
+    protected Map<String, String> createNetworkVariables() {
+        return node == null ? Map.of(EnvironmentVariables.PORT, Integer.toString(getPort())) : node.createVariables();
+    }
+
+    /** Says where the process was expected to listen, after it has missed its {@code startTimeout}. */
+    protected String describeAddresses() {
+        return "port " + getPort();
+    }
+
+    ProcessGroup launchProcess(EngineCommand command) {
+        return launcher.launchProcess(command, node == null ? null : node.namespace());
     }
 
     /** Returns whether the process is ready and under no fault. */
@@ -141,7 +203,9 @@ public abstract class Supervisor implements AutoCloseable {
 
     @Override
     public void close() {
-        port.close();
+        if (port != null) {
+            port.close();
+        }
     }
 
     public boolean isReady() {
@@ -151,7 +215,7 @@ public abstract class Supervisor implements AutoCloseable {
 
     private Incarnation launchIncarnation(int number) {
         EngineCommand command = prepareStart(number);
-        Incarnation incarnation = new Incarnation(number, command, launcher.launchProcess(command));
+        Incarnation incarnation = new Incarnation(number, command, launchProcess(command));
         current = incarnation;
         tasks.startTask(() -> superviseIncarnation(incarnation));
         return incarnation;
@@ -175,8 +239,8 @@ public abstract class Supervisor implements AutoCloseable {
             if (deadline.hasPassed()) {
                 throw launcher.createStartException(
                         incarnation.getCommand(),
-                        "was running, but not ready on port %d within its startTimeout of %d s"
-                                .formatted(getPort(), startTimeout.toSeconds()));
+                        "was running, but not ready on %s within its startTimeout of %d s"
+                                .formatted(describeAddresses(), startTimeout.toSeconds()));
             }
             Waits.sleepFor(READINESS_INTERVAL);
         }

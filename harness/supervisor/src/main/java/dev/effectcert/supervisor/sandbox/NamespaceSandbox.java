@@ -6,6 +6,8 @@ import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.supervisor.sandbox.Namespaces.Mount;
 import dev.effectcert.supervisor.sandbox.network.NamespaceNetwork;
+import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
+import dev.effectcert.supervisor.sandbox.network.NodeNamespaces;
 import dev.effectcert.transport.Network;
 import dev.effectcert.transport.TrafficLimits;
 import java.io.IOException;
@@ -49,6 +51,7 @@ final class NamespaceSandbox implements Sandbox {
     private final FutureTask<Boolean> preparation;
     private final AtomicInteger startingCount = new AtomicInteger();
     private volatile Consumer<RuntimeException> failureHandler = _ -> {};
+    private @Nullable NodeNamespaces nodeNamespaces;
 
     NamespaceSandbox(
             SandboxPaths paths,
@@ -135,7 +138,8 @@ final class NamespaceSandbox implements Sandbox {
     }
 
     @Override
-    public ProcessSpec confineProcess(ProcessSpec spec, @Nullable String image, List<Path> directories)
+    public ProcessSpec confineProcess(
+            ProcessSpec spec, @Nullable String image, List<Path> directories, @Nullable NodeNamespace namespace)
             throws IOException {
         if (!namespaces.isAlive()) {
             throw new IOException("the sandbox's init process has exited");
@@ -149,7 +153,7 @@ final class NamespaceSandbox implements Sandbox {
         Map<String, String> environment = new TreeMap<>();
         spec.environment()
                 .forEach((name, value) -> environment.put("ASSIGNMENT_" + environment.size(), name + "=" + value));
-        List<String> command = new ArrayList<>(namespaces.createEntryCommand());
+        List<String> command = new ArrayList<>(namespaces.createEntryCommand(namespace));
         // This bounds a fork bomb between two measurements. The monitor reports the lower, configured limit.
         command.addAll(List.of("prlimit", "--core=0", "--nproc=" + limits.kernelThreads(), "--"));
         command.addAll(List.of("sh", "-c", FORK_SCRIPT, "effectcert-sandbox"));
@@ -166,6 +170,17 @@ final class NamespaceSandbox implements Sandbox {
         command.addAll(spec.command());
         environment.put("PATH", Namespaces.TOOL_PATH);
         return new ProcessSpec(command, environment, Path.of("/"), spec.logFile(), spec.maxLogBytes());
+    }
+
+    @Override
+    public synchronized NodeNamespaces getNodeNamespaces() throws IOException {
+        if (!namespaces.isAlive()) {
+            throw new IOException("the sandbox's init process has exited");
+        }
+        if (nodeNamespaces == null) {
+            nodeNamespaces = new NodeNamespaces(namespaces.createBrokerCommand());
+        }
+        return nodeNamespaces;
     }
 
     @Override
@@ -234,6 +249,11 @@ final class NamespaceSandbox implements Sandbox {
         preparation.cancel(true);
         namespaces.close();
         network.close();
+        synchronized (this) {
+            if (nodeNamespaces != null) {
+                nodeNamespaces.close();
+            }
+        }
     }
 
     private static String formatEnvArguments(Set<String> variables) {

@@ -1,6 +1,7 @@
 package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.supervisor.process.ProcessTable;
+import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The mount, PID, IPC and network namespaces of one sandbox, and its user. Their init process exits when the pipe from this JVM
@@ -25,7 +27,7 @@ import org.apache.commons.io.IOUtils;
 final class Namespaces implements AutoCloseable {
     static final String TOOL_PATH = "/usr/sbin:/usr/bin:/sbin:/bin";
 
-    private static final boolean IS_ROOT = isRootUser();
+    static final boolean IS_ROOT = isRootUser();
     // systemd and Debian's adduser allocate no user in this range.
     private static final int FIRST_USER_ID = 60_578;
     private static final int USER_ID_COUNT = 600;
@@ -83,6 +85,26 @@ final class Namespaces implements AutoCloseable {
                 .split(" "));
     }
 
+    /**
+     * Returns the prefix that runs a command of the agent with the capabilities to create network namespaces, which the
+     * sandbox's processes can enter.
+     */
+    List<String> createBrokerCommand() {
+        return createBrokerCommand(
+                List.of("nsenter", "--target=" + init.pid(), "--user", "--preserve-credentials", "--"));
+    }
+
+    /** Without root, the command gets a user namespace below the one that {@code userEntryCommand} enters. */
+    static List<String> createBrokerCommand(List<String> userEntryCommand) {
+        List<String> command = new ArrayList<>(List.of("env", "PATH=" + TOOL_PATH, "setsid"));
+        if (!IS_ROOT) {
+            command.addAll(userEntryCommand);
+            // nsenter can keep capabilities only since util-linux 2.39.
+            command.addAll(List.of("unshare", "--map-current-user", "--keep-caps", "--"));
+        }
+        return command;
+    }
+
     void grantOwnership(Path directory) throws IOException {
         if (IS_ROOT) {
             Files.setAttribute(directory, "unix:uid", userId, LinkOption.NOFOLLOW_LINKS);
@@ -91,9 +113,9 @@ final class Namespaces implements AutoCloseable {
 
     /**
      * Returns the prefix that runs a command in the namespaces without privileges. Only the command's children are in the
-     * PID namespace.
+     * PID namespace. The command enters {@code node}, unless that is null, in place of the sandbox's network namespace.
      */
-    List<String> createEntryCommand() {
+    List<String> createEntryCommand(@Nullable NodeNamespace node) {
         String entry = IS_ROOT ? "--setuid=%d --setgid=%d".formatted(userId, userId) : "--user --preserve-credentials";
         List<String> command = new ArrayList<>();
         if (IS_ROOT) {
@@ -102,8 +124,8 @@ final class Namespaces implements AutoCloseable {
                     "sh", "-c", "chown %d /proc/self/fd/1 && exec \"$@\"".formatted(userId), "effectcert-sandbox"));
         }
         command.addAll(List.of(
-                "nsenter --target=%d --mount --pid --ipc --net --no-fork %s setpriv --no-new-privs --inh-caps=-all --"
-                        .formatted(init.pid(), entry)
+                "nsenter --target=%d --mount --pid --ipc --net%s --no-fork %s setpriv --no-new-privs --inh-caps=-all --"
+                        .formatted(init.pid(), node == null ? "" : "=" + node.getFile(), entry)
                         .split(" ")));
         return command;
     }

@@ -2,6 +2,8 @@ package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.supervisor.process.ProcessSpec;
+import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
+import dev.effectcert.supervisor.sandbox.network.NodeNamespaces;
 import dev.effectcert.transport.Network;
 import dev.effectcert.transport.TrafficLimits;
 import java.io.IOException;
@@ -19,7 +21,19 @@ public interface Sandbox extends AutoCloseable {
     /** Returns a spec that runs the command of {@code spec} in the sandbox, and in {@code image} unless that is null, with write access to {@code directories}. */
     default ProcessSpec confineProcess(ProcessSpec spec, @Nullable String image, List<Path> directories)
             throws IOException {
-        return spec;
+        return confineProcess(spec, image, directories, null);
+    }
+
+    /** Also runs the command in {@code namespace} unless that is null, which must come from {@link #getNodeNamespaces}. */
+    default ProcessSpec confineProcess(
+            ProcessSpec spec, @Nullable String image, List<Path> directories, @Nullable NodeNamespace namespace)
+            throws IOException {
+        return namespace == null ? spec : UnconfinedNamespaces.enterNamespace(spec, namespace);
+    }
+
+    /** Returns the source of network namespaces for single nodes, which the first call starts. */
+    default NodeNamespaces getNodeNamespaces() throws IOException {
+        return UnconfinedNamespaces.getNamespaces();
     }
 
     /** Returns a mutable map of the general variables, such as PATH and HOME. */

@@ -189,6 +189,8 @@ class SupervisorTest {
                 null,
                 BuiltInService.REDIS,
                 List.of(arguments.split(",")),
+                null,
+                null,
                 null));
 
         service.ensureRunning();

@@ -19,11 +19,14 @@ import java.util.function.Consumer;
 import org.apache.commons.io.function.Uncheck;
 
 /**
- * The network of a sandbox, which has only a loopback interface. Neither the JDK nor Netty adopts an unconnected socket,
+ * The network of a sandbox or of a node, which has only a loopback interface. Neither the JDK nor Netty adopts an unconnected socket,
  * so each channel is created as usual and its socket is replaced before the first use. Thread-safe.
  */
 public final class NamespaceNetwork implements Network, AutoCloseable {
-    private final SocketPool sockets;
+    private static final int O_CLOEXEC = 0x80000;
+
+    private final String name;
+    private final SocketSource sockets;
     private final Consumer<RuntimeException> failureHandler;
     private volatile boolean isClosed;
 
@@ -34,13 +37,21 @@ public final class NamespaceNetwork implements Network, AutoCloseable {
      */
     public NamespaceNetwork(List<String> entryCommand, Consumer<RuntimeException> failureHandler) throws IOException {
         this.failureHandler = failureHandler;
-        sockets = new SocketPool(entryCommand);
+        name = "the sandbox";
+        SocketPool pool = new SocketPool(entryCommand);
+        sockets = pool;
         try {
-            sockets.enableLoopback();
+            pool.enableLoopback();
         } catch (IOException e) {
             sockets.close();
             throw new IOException("cannot set up the sandbox's network: " + e.getMessage(), e);
         }
+    }
+
+    NamespaceNetwork(SocketSource sockets, Consumer<RuntimeException> failureHandler) {
+        name = "a node's network namespace";
+        this.sockets = sockets;
+        this.failureHandler = failureHandler;
     }
 
     @Override
@@ -103,11 +114,16 @@ public final class NamespaceNetwork implements Network, AutoCloseable {
 
     private void replaceSocket(int descriptor, Closeable channel) throws IOException {
         try {
-            sockets.replaceSocket(descriptor);
+            int socket = sockets.takeSocket();
+            try {
+                Libc.callFunction("dup3", socket, descriptor, O_CLOEXEC);
+            } finally {
+                Libc.callFunction("close", socket);
+            }
         } catch (IOException e) {
             if (!isClosed) {
                 failureHandler.accept(
-                        new UncheckedIOException("cannot open a socket in the sandbox: " + e.getMessage(), e));
+                        new UncheckedIOException("cannot open a socket in " + name + ": " + e.getMessage(), e));
             }
             channel.close();
             throw e;

@@ -10,8 +10,9 @@ import java.util.stream.Collectors;
  * cannot enter the user namespace that owns it.
  */
 public final class SocketBroker {
+    static final int AF_INET = 2;
+
     private static final int BATCH_SIZE = 64;
-    private static final int AF_INET = 2;
     private static final int SOCK_STREAM = 1;
     private static final int SOCK_NONBLOCK = 0x800;
 
@@ -22,7 +23,7 @@ public final class SocketBroker {
         while (true) {
             List<Integer> descriptors = new ArrayList<>();
             while (descriptors.size() < BATCH_SIZE) {
-                descriptors.add(Libc.callFunction("socket", AF_INET, SOCK_STREAM | SOCK_NONBLOCK));
+                descriptors.add(openSocket());
             }
             System.out.println(descriptors.stream().map(String::valueOf).collect(Collectors.joining(" ")));
             if (System.in.read() < 0) {
@@ -32,5 +33,9 @@ public final class SocketBroker {
                 Libc.callFunction("close", descriptor);
             }
         }
+    }
+
+    static int openSocket() throws IOException {
+        return Libc.callFunction("socket", AF_INET, SOCK_STREAM | SOCK_NONBLOCK);
     }
 }

@@ -48,9 +48,9 @@ public final class SocketPeers {
     }
 
     private static int copyDescriptor(long pid, long descriptor) throws IOException {
-        int process = Libc.callFunction("syscall", SocketPool.SYS_PIDFD_OPEN, pid);
+        int process = Libc.callFunction("syscall", BrokerProcesses.SYS_PIDFD_OPEN, pid);
         try {
-            return Libc.callFunction("syscall", SocketPool.SYS_PIDFD_GETFD, process, descriptor);
+            return Libc.callFunction("syscall", BrokerProcesses.SYS_PIDFD_GETFD, process, descriptor);
         } finally {
             Libc.callFunction("close", process);
         }

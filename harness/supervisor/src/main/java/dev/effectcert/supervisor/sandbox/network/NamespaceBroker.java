@@ -1,0 +1,107 @@
+package dev.effectcert.supervisor.sandbox.network;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.net.Inet4Address;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.StringJoiner;
+
+/**
+ * The process that creates and holds the network namespaces of nodes, and creates sockets in them. Its one thread moves
+ * between them. Each line of input is a request, and each reply is a line of descriptors, or "error" and the cause:
+ *
+ * <pre>
+ * create ADDRESS PREFIX_LENGTH PROXY_PORT RESERVED_PORTS
+ * open NAMESPACE_DESCRIPTOR SOCKET_COUNT
+ * close DESCRIPTOR...
+ * </pre>
+ */
+public final class NamespaceBroker {
+    static final String ERROR_PREFIX = "error ";
+
+    private static final int CLONE_NEWNET = 0x4000_0000;
+    private static final int SOL_SOCKET = 1;
+    private static final int SO_REUSEADDR = 2;
+    private static final int SOL_IP = 0;
+    private static final int IP_TRANSPARENT = 19;
+    private static final int IP_BIND_ADDRESS_NO_PORT = 24;
+    private static final Path SETTINGS_DIRECTORY = Path.of("/proc/sys/net/ipv4");
+
+    private NamespaceBroker() {}
+
+    public static void main(String[] arguments) throws IOException {
+        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.US_ASCII));
+        for (String line = input.readLine(); line != null; line = input.readLine()) {
+            try {
+                System.out.println(handleRequest(line.split(" ", -1)));
+            } catch (IOException e) {
+                System.out.println(ERROR_PREFIX + e.getMessage());
+            }
+        }
+    }
+
+    private static String handleRequest(String[] words) throws IOException {
+        return switch (words[0]) {
+            case "create" ->
+                Integer.toString(createNamespace(
+                        Inet4Address.ofLiteral(words[1]),
+                        Integer.parseInt(words[2]) / Byte.SIZE,
+                        Integer.parseInt(words[3]),
+                        words[4]));
+            case "open" -> openSockets(Integer.parseInt(words[1]), Integer.parseInt(words[2]));
+            case "close" -> {
+                for (int index = 1; index < words.length; index++) {
+                    Libc.callFunction("close", Integer.parseInt(words[index]));
+                }
+                yield "";
+            }
+            default -> throw new IllegalArgumentException("unknown request " + words[0]);
+        };
+    }
+
+    private static int createNamespace(Inet4Address address, int prefixBytes, int proxyPort, String reservedPorts)
+            throws IOException {
+        Libc.callFunction("unshare", CLONE_NEWNET);
+        int socket = SocketBroker.openSocket();
+        try {
+            LoopbackInterface.enableInterface(socket);
+            LoopbackInterface.addAddress(socket, address, prefixBytes);
+        } finally {
+            Libc.callFunction("close", socket);
+        }
+        TransparentProxyRule.installRule(address, prefixBytes, proxyPort);
+        // No outgoing connection may take the port of a server that is restarting.
+        Files.writeString(SETTINGS_DIRECTORY.resolve("ip_local_reserved_ports"), reservedPorts);
+        Files.writeString(SETTINGS_DIRECTORY.resolve("ip_unprivileged_port_start"), "0");
+        try (Arena arena = Arena.ofConfined()) {
+            return Libc.callFunction(
+                    "open", arena.allocateFrom("/proc/thread-self/ns/net").address());
+        }
+    }
+
+    private static String openSockets(int namespace, int count) throws IOException {
+        Libc.callFunction("setns", namespace, CLONE_NEWNET);
+        StringJoiner descriptors = new StringJoiner(" ");
+        try (Arena arena = Arena.ofConfined()) {
+            long enabled = arena.allocateFrom(ValueLayout.JAVA_INT, 1).address();
+            for (int index = 0; index < count; index++) {
+                int socket = SocketBroker.openSocket();
+                // The rule delivers only to a transparent listener.
+                Libc.callFunction("setsockopt", socket, SOL_IP, IP_TRANSPARENT, enabled, Integer.BYTES);
+                // An accepted socket has the port that was dialed, on which the node's own server may listen at
+                // 0.0.0.0.
+                Libc.callFunction("setsockopt", socket, SOL_SOCKET, SO_REUSEADDR, enabled, Integer.BYTES);
+                // Otherwise binding a client's address would take a port for all destinations, and for all of
+                // TIME_WAIT.
+                Libc.callFunction("setsockopt", socket, SOL_IP, IP_BIND_ADDRESS_NO_PORT, enabled, Integer.BYTES);
+                descriptors.add(Integer.toString(socket));
+            }
+        }
+        return descriptors.toString();
+    }
+}

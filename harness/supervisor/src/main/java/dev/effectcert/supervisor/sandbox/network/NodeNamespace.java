@@ -1,0 +1,139 @@
+package dev.effectcert.supervisor.sandbox.network;
+
+import dev.effectcert.transport.Network;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The network namespace of one host or member, which outlives its restarts. Thread-safe. */
+public final class NodeNamespace implements AutoCloseable {
+    /** Each spare socket costs a descriptor. Hosts are many and get few connections, and members are the opposite. */
+    private static final int HOST_BATCH_SIZE = 4;
+
+    private static final int MEMBER_BATCH_SIZE = 32;
+
+    /** A platform thread, because a read from the broker's pipe would occupy the carrier of a virtual one. */
+    private static final Executor PREFETCHER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("socket-prefetch").factory());
+
+    private final NodeNamespaces broker;
+    private final String descriptor;
+    private final int batchSize;
+    private final NamespaceNetwork network;
+    private final Queue<Integer> spareSockets = new ArrayDeque<>();
+    private final AtomicBoolean isPrefetching = new AtomicBoolean();
+    /** Held during each request to the broker, which reuses the number of a closed descriptor. */
+    private final Object requestLock = new Object();
+
+    private volatile boolean isClosed;
+
+    NodeNamespace(NodeNamespaces broker, String descriptor, boolean isHost, Consumer<RuntimeException> failureHandler) {
+        this.broker = broker;
+        this.descriptor = descriptor;
+        batchSize = isHost ? HOST_BATCH_SIZE : MEMBER_BATCH_SIZE;
+        network = new NamespaceNetwork(new Sockets(), failureHandler);
+    }
+
+    public Network getNetwork() {
+        return network;
+    }
+
+    /** Returns the file through which nsenter enters this namespace. */
+    public Path getFile() {
+        if (isClosed) {
+            throw new CancellationException("the network namespace is closed");
+        }
+        return broker.getProcessDirectory().resolve("fd").resolve(descriptor);
+    }
+
+    /** Returns the file of the user namespace that owns this one. */
+    public Path getOwnerFile() {
+        return broker.getProcessDirectory().resolve("ns/user");
+    }
+
+    /** Open channels and running processes keep working. Idempotent. */
+    @Override
+    public void close() {
+        network.close();
+    }
+
+    private final class Sockets implements SocketSource {
+        @Override
+        public int takeSocket() throws IOException {
+            Integer socket = pollSocket();
+            while (socket == null) {
+                refillSockets();
+                socket = pollSocket();
+            }
+            // The callers are event loops, which should not wait for another process.
+            if (needsSockets() && isPrefetching.compareAndSet(false, true)) {
+                PREFETCHER.execute(this::prefetchSockets);
+            }
+            return socket;
+        }
+
+        @Override
+        public void close() throws IOException {
+            synchronized (requestLock) {
+                if (isClosed) {
+                    return;
+                }
+                isClosed = true;
+                for (Integer socket = pollSocket(); socket != null; socket = pollSocket()) {
+                    Libc.callFunction("close", socket);
+                }
+                try {
+                    broker.closeDescriptors(descriptor);
+                } catch (IOException _) {
+                    // The broker has exited, and its descriptors are closed.
+                }
+            }
+        }
+
+        private void prefetchSockets() {
+            isPrefetching.set(false);
+            try {
+                refillSockets();
+            } catch (IOException _) {
+                // The caller that finds no spare socket meets the same failure, and reports it.
+            }
+        }
+
+        private void refillSockets() throws IOException {
+            synchronized (requestLock) {
+                if (isClosed) {
+                    throw new IOException("the network namespace is closed");
+                }
+                List<Integer> sockets = new ArrayList<>();
+                try {
+                    if (needsSockets()) {
+                        broker.openSockets(descriptor, batchSize, sockets);
+                    }
+                } finally {
+                    addSockets(sockets);
+                }
+            }
+        }
+
+        private synchronized boolean needsSockets() {
+            return spareSockets.size() < batchSize / 2;
+        }
+
+        private synchronized void addSockets(List<Integer> sockets) {
+            spareSockets.addAll(sockets);
+        }
+
+        private synchronized @Nullable Integer pollSocket() {
+            return spareSockets.poll();
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package dev.effectcert.supervisor.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.Topology;
+import dev.effectcert.protocol.manifest.Manifests;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
+import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
+import dev.effectcert.supervisor.sandbox.network.NodeNamespaces;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodeNamespaceTest extends SandboxFixture {
+    private static final NodeId MEMBER = NodeId.ofMember("server", 0);
+    private static final NodeId PEER = NodeId.ofMember("server", 1);
+    private static final int PORT = 80;
+
+    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final BlockingQueue<Channel> acceptedChannels = new LinkedBlockingQueue<>();
+    private final List<RuntimeException> failures = new CopyOnWriteArrayList<>();
+    private final List<NodeNamespace> namespaces = new ArrayList<>();
+    private Topology topology;
+
+    @BeforeEach
+    void createTopology() throws IOException {
+        topology = new Topology(Manifests.load(Files.writeString(root.resolve("engine.yaml"), """
+                name: example
+                guarantee: at-most-once
+                timings: {recoveryDeadline: 1s, ackTimeout: 1s, redeliveryHorizon: 1s}
+                host: {command: [host]}
+                services: [{name: server, command: [server], replicas: 2, ports: {http: 80}}]
+                """)), 2);
+    }
+
+    @AfterEach
+    void closeNamespaces() {
+        namespaces.forEach(NodeNamespace::close);
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldDeliverAProcesssConnectionWithBothAddresses(boolean usesSandbox) throws Exception {
+        if (usesSandbox) {
+            openSandbox("enabled: true");
+        }
+        NodeNamespace namespace = createNamespace(MEMBER);
+        openListener(namespace, new InetSocketAddress(Topology.LOCALHOST, topology.getProxyPort()));
+
+        String output = runScript(
+                namespace,
+                "exec 3<>/dev/tcp/%s/%d; id -u; grep CapEff /proc/self/status"
+                        .formatted(topology.getAddress(PEER).getHostAddress(), PORT));
+
+        Channel channel = acceptedChannels.take();
+        assertThat(channel.localAddress()).isEqualTo(topology.getListenAddress(PEER, PORT));
+        assertThat(((InetSocketAddress) channel.remoteAddress()).getAddress()).isEqualTo(topology.getAddress(MEMBER));
+        assertThat(output).isEqualTo(runScript(null, "id -u; grep CapEff /proc/self/status"));
+    }
+
+    @Test
+    void shouldLetAServerListenOnTheWildcardAddressWhileItsNodeIsConnectedToThatPortOfAPeer() throws Exception {
+        NodeNamespace namespace = createNamespace(MEMBER);
+        openListener(namespace, new InetSocketAddress(Topology.LOCALHOST, topology.getProxyPort()));
+        try (SocketChannel outgoing = namespace.getNetwork().openSocket();
+                SocketChannel incoming = namespace.getNetwork().openSocket()) {
+            outgoing.connect(topology.getListenAddress(PEER, PORT));
+            Channel proxyListener = acceptedChannels.take().parent();
+
+            Channel server = openListener(namespace, new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), PORT));
+            incoming.bind(new InetSocketAddress(topology.getAddress(PEER), 0))
+                    .connect(topology.getListenAddress(MEMBER, PORT));
+
+            Channel channel = acceptedChannels.take();
+            assertThat(channel.parent()).isSameAs(server).isNotSameAs(proxyListener);
+            assertThat(((InetSocketAddress) channel.remoteAddress()).getAddress())
+                    .isEqualTo(topology.getAddress(PEER));
+        }
+    }
+
+    @Test
+    void shouldNotConnectTwoNamespacesWithoutTheProxy() throws Exception {
+        NodeNamespace namespace = createNamespace(MEMBER);
+        openListener(createNamespace(PEER), new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), PORT));
+
+        for (InetAddress address : List.of(topology.getAddress(PEER), Topology.LOCALHOST)) {
+            try (SocketChannel socket = namespace.getNetwork().openSocket()) {
+                assertThatThrownBy(() -> socket.connect(new InetSocketAddress(address, PORT)))
+                        .isInstanceOf(ConnectException.class);
+            }
+        }
+    }
+
+    @Test
+    void shouldReportEachSocketThatTheBrokerCannotSupply() throws Exception {
+        openSandbox("enabled: true");
+        NodeNamespace namespace = createNamespace(MEMBER);
+        sandbox.getNodeNamespaces().close();
+        await().until(() -> !sandbox.getNodeNamespaces().isAlive());
+
+        assertThatThrownBy(() -> namespace.getNetwork().openSocket()).isInstanceOf(IOException.class);
+        assertThat(failures).singleElement().asString().contains("the namespace broker has exited");
+    }
+
+    @Test
+    void shouldNameTheRequirementsIfTheBrokerCannotCreateANamespace() throws Exception {
+        try (NodeNamespaces broker = new NodeNamespaces(List.of("/usr/bin/unshare", "--user", "--"))) {
+            assertThatThrownBy(() -> broker.createNamespace(topology, MEMBER, failures::add))
+                    .hasMessageContainingAll(
+                            "cannot create a network namespace: unshare", "nft_tproxy", "CAP_NET_ADMIN");
+        }
+    }
+
+    private NodeNamespace createNamespace(NodeId node) throws IOException {
+        namespaces.add(sandbox.getNodeNamespaces().createNamespace(topology, node, failures::add));
+        return namespaces.getLast();
+    }
+
+    private Channel openListener(NodeNamespace namespace, InetSocketAddress address) {
+        return new ServerBootstrap()
+                .group(eventLoops)
+                .channelFactory((ChannelFactory<NioServerSocketChannel>) namespace.getNetwork()::openNioListener)
+                .childOption(ChannelOption.AUTO_READ, false)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        acceptedChannels.add(channel);
+                    }
+                })
+                .bind(address)
+                .syncUninterruptibly()
+                .channel();
+    }
+
+    private String runScript(NodeNamespace namespace, String script) throws Exception {
+        sandbox.awaitPreparation();
+        Path output = Files.createTempFile(root, "output", "");
+        ProcessSpec spec = new ProcessSpec(
+                List.of("bash", "-ec", script), sandbox.createBaseEnvironment(null), Path.of("/"), output, 10_000);
+        assertThat(ProcessGroup.start(sandbox.confineProcess(spec, null, List.of(), namespace))
+                        .onExit()
+                        .get())
+                .isZero();
+        return Files.readString(output);
+    }
+}

@@ -1,0 +1,57 @@
+# An address for each host and member
+
+## Problem
+
+A cluster's members advertise their addresses: Sentinel names the primary by the source address of its replicas' connections and
+by its own `getsockname`, and Kafka, MongoDB and Restate name their peers. With one network and a proxy port for each link, an
+advertised address either leads around the proxy or nowhere. So each node needs one address that is the same for all who dial it,
+every connection to it must reach the proxy, and the proxy must know both ends. That has to work without root, for 1,000 hosts, and between machines.
+
+## Options
+
+Each node gets a network namespace with only a loopback interface. All of 127.0.0.0/8 is local there, so no packet can leave, and the
+question is only how the proxy receives a connection to another node's address. A socket stays in the namespace in which it was
+created (`sandbox.md`), so the proxy accepts in the source's namespace and dials in the target's, from the source's address.
+
+A prototype in Python made 1,000 namespaces on two cores of a busy machine with Linux 7.3. There were three runs as root, and one without.
+
+| Option | 1,000 namespaces, root | Unprivileged | Kernel memory each | Round trip | Listeners each | A server at 0.0.0.0 |
+|---|---|---|---|---|---|---|
+| A listener for each member and port | 0.75–0.82 s | 0.93 s | 160–222 KiB | 11.4–12.5 µs | 9, for 3 members of 3 ports | `EADDRINUSE` |
+| nftables `redirect` | 0.86–0.96 s | 0.95 s | 146–185 KiB | 14.5–15.4 µs | 1 | Works |
+| nftables `tproxy` | 0.87–0.99 s | 1.03 s | 137–163 KiB | 12.5–13.3 µs | 1 | Works |
+
+- **Listeners** need no kernel module. But a member that listens at 0.0.0.0, as most servers do by default, collides with the listeners for its peers' same port.
+  A server that pushes would need a listener for each host, and undeclared ports could not work.
+- **`redirect`** needs connection tracking, which cost a fifth on each round trip and has a table that can fill. The destination needs `SO_ORIGINAL_DST`.
+- **`tproxy`**, which was chosen, keeps no state, and the accepted socket's local address is the one that was dialed. The rule is
+  five netlink messages, so the product needs no `nft` program.
+
+Rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| A veth pair to a hub namespace | Hosts listen at 127.0.0.1, so the proxy needs sockets in their namespaces anyway. The neighbour table's limit is shared by all namespaces |
+| BPF `sk_lookup` | Needs root |
+| One address, 127.0.0.1, and other ports for each member | No fixed ports, and no source address for a server that calls back |
+
+## Details
+
+| Question | Choice | Why |
+|---|---|---|
+| A client's own address | The alias `lo:1` with the prefix /16 | Its route is more specific than that of 127.0.0.0/8, so it becomes the source. Sentinel announces it |
+| Agreement between agents | `Topology` is a pure function of the manifest | A tunnel names only two addresses and a port |
+| A service without `replicas` | The same port at 127.0.0.1 in every namespace, dialed from 127.0.0.1 | `pg_hba.conf` and Redis's protected mode accept only that client, and its advertised address works too |
+| A claim link | A second address for each member | It costs no listener |
+| A connection to a host | It passes through the links of both ends | The two have different event loops. The first dials an address that no node has, in the target's namespace, which hands over source and port |
+| Who creates namespaces | One broker JVM for each sandbox, and one for all unconfined runs | Its one thread moves between them. A JVM for each namespace would cost tens of MiB |
+| Capabilities without root | The broker has a user namespace below the sandbox's | `nsenter --keep-caps` needs util-linux 2.39, and Debian 12 has 2.38. An engine's process then owns that namespace as it would own one that it made, and can reach nothing outside its run |
+| Spare sockets | Batches of 4 for a host and 32 for a member, fetched in the background | The sandbox's 128 for each of 1,000 namespaces would exceed the limit of descriptors |
+
+## Wrong guesses
+
+- **A subclass of Vert.x's `SocketAddress` could carry the namespace to the transport.** The HTTP client resolves each address into a new object, so
+  every health check went to the wrong namespace. Only the IP address survives, so each host's client dials an alias that the transport translates.
+- **`tproxy` would let any server listen at 0.0.0.0.** The prototype bound its server before any connection. An accepted socket holds the dialed port, so a
+  restarted Redis replica failed with `EADDRINUSE`, from its own earlier connection to the primary. The proxy's sockets now set `SO_REUSEADDR`. A server that binds 0.0.0.0 must too, as
+  those of Go, Java, Node and Rust do by default.
