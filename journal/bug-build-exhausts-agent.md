@@ -28,6 +28,13 @@ thread never gets to sleep. Counting runnable threads would also stop a correct 
 A seccomp filter that answered an `fallocate` of over 128 MiB with `EOPNOTSUPP` was tried and undone. glibc's `posix_fallocate` fell back to writes, but an independent test showed a correct engine that runs
 `fallocate -l 256M` and no longer started. That is worse than a rerun. Only a quota for each run can tell that call from one that fills the disk.
 
+**A quota for each run** was considered again for 0.5.0, and not built. Project quotas need root and a file system that was made for them. A `tmpfs` works unprivileged, but moves the engine's data into memory and makes `fsync` free.
+A sparse ext4 image on a loop device does contain the fault: `fallocate -l 7G` inside it left the image at 13 MiB, and `mkfs` took 25 ms. But it needs root too, and it tripled the median `fdatasync` of 8 KiB, from 0.28 to 0.37 ms to 0.89 to 0.97 ms
+(three alternating runs of 400, on a busy machine). Every engine's store would pay that, in noise and in load time, to spare a rerun after a rare accident that gives no wrong verdict.
+
+**The wrong run was stopped for memory.** The gauge sums resident sizes while that sum is below the limit, so PostgreSQL's buffers counted once for each backend: 3,347 MiB instead of 166. The choice of a run now uses proportional sizes, which are measured only once
+memory is short (`SharedResourcesTest.shouldCountSharedMemoryOnceWhenItChoosesTheRunToStop`).
+
 **Still open.** The cells of one run share their files and ports (`SandboxTest.knownIssueCellReadsTheFilesOfAnotherCell`); a sandbox for each would need a helper JVM for each.
 One `fallocate` can fill an ext4 or XFS disk at once, which ends every run there (`knownIssueAllocationOfTheWholeDiskEndsOtherRuns`). Disk bandwidth is unlimited. Memory in
 unmapped memory files and kernel buffers is charged to no run.

@@ -4,7 +4,8 @@
 Usage, where LAB_PORT (default 7400) is the first of 6 ports:
   stored_runs.py HOME DIRECTORY fill RUN_COUNT      creates the lab, and finishes runs of an engine that exits at once
   stored_runs.py HOME DIRECTORY pad STREAM_COUNT    links streams until each run has STREAM_COUNT
-  stored_runs.py HOME DIRECTORY measure RATE        prints one JSON line, with the acks at RATE effects a second
+  stored_runs.py HOME DIRECTORY idle SECONDS        prints the idle daemons' processor use, and the time of `lab recover`
+  stored_runs.py HOME DIRECTORY acks RATE           prints the ack latency at RATE effects a second
 HOME is a checkout. Several versions can measure one DIRECTORY in turn.
 """
 
@@ -28,8 +29,7 @@ API_PORT = int(os.environ.get("LAB_PORT", 7400))
 CONFIG_OPTION = f"--config={DIRECTORY}/lab.yaml"
 WITNESSES = ["witness-0", "witness-1", "witness-2"]
 COORDINATOR, AGENT = "coordinator-0", "agent-0"
-# Two periods of the slowest periodic check.
-IDLE_SAMPLE_S = 60
+CURRENT_TIMEOUT_S = 90
 MAX_QUEUED_RUNS = 40
 MANIFEST = {
     "name": "exits-at-start",
@@ -120,7 +120,7 @@ def fill_lab(run_count: int) -> None:
         entry.size = len(manifest)
         tar.addfile(entry, io.BytesIO(manifest))
     with start_nodes():
-        if wait_until(is_current, 60) is None:
+        if wait_until(is_current, CURRENT_TIMEOUT_S) is None:
             sys.exit(f"the witnesses did not become current; see the logs in {DIRECTORY}")
         build_id = call_api("POST", "/builds?manifest=engine.yaml", archive.getvalue())["buildId"]
         for seed in range(run_count):
@@ -148,29 +148,35 @@ def read_cpu_s(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def measure_lab(rate: int) -> None:
+def measure_idle_cost(sample_s: int) -> None:
     result: dict[str, object] = {"streams": sum(1 for _ in DIRECTORY.glob("witness-0/evidence/streams/*.stream"))}
     with start_nodes() as pids:
-        result["currentAfterS"] = wait_until(is_current, 240)
+        result["currentAfterS"] = wait_until(is_current, CURRENT_TIMEOUT_S)
         # The first checks of an epoch cover every run, and the first scrub every archive.
         time.sleep(30)
         initial_s = {name: read_cpu_s(pids[name]) for name in (COORDINATOR, WITNESSES[1])}
-        time.sleep(IDLE_SAMPLE_S)
+        time.sleep(sample_s)
         result["idleCores"] = {
-            name: round((read_cpu_s(pids[name]) - cpu_s) / IDLE_SAMPLE_S, 3) for name, cpu_s in initial_s.items()
+            name: round((read_cpu_s(pids[name]) - cpu_s) / sample_s, 3) for name, cpu_s in initial_s.items()
         }
-        command: list[str | Path] = [LAUNCHER, "bench", "witness", CONFIG_OPTION, f"--rate={rate}"]
-        bench = subprocess.run(command, cwd=DIRECTORY, stdout=subprocess.PIPE, text=True)
-        acks = json.loads(bench.stdout) if bench.returncode == 0 else {}
-        result["acks"] = {key: acks.get(key) for key in ("effectsPerSecond", "p50Ms", "p99Ms")}
         start_s = time.monotonic()
         try:
             result["lostWrites"] = len(call_api("GET", "/rollback"))
         except OSError as error:
             result["lostWrites"] = str(error)
-        result["rollbackCheckS"] = round(time.monotonic() - start_s, 2)
-    print(json.dumps(result), flush=True)
+        result["recoverS"] = round(time.monotonic() - start_s, 2)
+    print(json.dumps(result))
+
+
+def measure_acks(rate: int) -> None:
+    with start_nodes():
+        current_after_s = wait_until(is_current, CURRENT_TIMEOUT_S)
+        command: list[str | Path] = [LAUNCHER, "bench", "witness", CONFIG_OPTION, f"--rate={rate}", "--warmup=20"]
+        acks = json.loads(subprocess.run(command, cwd=DIRECTORY, stdout=subprocess.PIPE, check=True).stdout)
+    figures = {key: acks[key] for key in ("effectsPerSecond", "p50Ms", "p99Ms")}
+    print(json.dumps({"currentAfterS": current_after_s} | figures))
 
 
 if __name__ == "__main__":
-    {"fill": fill_lab, "pad": pad_streams, "measure": measure_lab}[sys.argv[3]](int(sys.argv[4]))
+    actions = {"fill": fill_lab, "pad": pad_streams, "idle": measure_idle_cost, "acks": measure_acks}
+    actions[sys.argv[3]](int(sys.argv[4]))
