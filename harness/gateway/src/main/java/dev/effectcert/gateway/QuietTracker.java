@@ -14,14 +14,10 @@ import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
-import dev.effectcert.evidence.event.HostEvent.IdleConnectionLost;
-import dev.effectcert.evidence.event.HostEvent.LostConnectionDiscarded;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
@@ -150,8 +146,7 @@ final class QuietTracker {
             case AgentStalled stall -> stall.durationNs() > canaryLapseNs;
             // So is a host that hangs.
             case HostStalled stall -> stall.durationNs() > canaryLapseNs && !jumpedCells.contains(cell);
-            case ServiceDelayed _, StatusDelayed _, ConnectionClosed _, ConnectionClosedByHost _ -> false;
-            case IdleConnectionLost _, LostConnectionDiscarded _ -> false;
+            case ServiceDelayed _, StatusDelayed _ -> false;
             case InvalidRequest _, AttemptRefused _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ ->
                 true;
             default -> false;

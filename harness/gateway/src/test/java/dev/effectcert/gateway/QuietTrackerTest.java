@@ -16,7 +16,6 @@ import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
@@ -26,12 +25,16 @@ import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
@@ -69,7 +72,8 @@ class QuietTrackerTest {
         tracker.observeEvent(new AbortedRequest(HOST, Routes.EFFECTS), 30);
         tracker.observeEvent(new ServiceDelayed(HOST, "GET /poll", 20, 20), 40);
         tracker.observeEvent(new StatusDelayed(HOST, 20), 50);
-        tracker.observeEvent(new ConnectionClosedByHost(HOST, 20), 60);
+        tracker.observeEvent(
+                new ConnectionEnded(HOST, NodeId.ofHost(1), false, Initiator.HOST, RequestState.IDLE, "", 20), 60);
         assertThat(tracker.getAccruedNs(100)).isEqualTo(90);
 
         tracker.observeEvent(GatewayFixture.createAttempt("a"), 100);

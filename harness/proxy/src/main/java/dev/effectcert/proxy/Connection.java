@@ -1,7 +1,6 @@
 package dev.effectcert.proxy;
 
 import dev.effectcert.proxy.ConnectionEnd.Cause;
-import dev.effectcert.proxy.ConnectionObserver.CloseCause;
 import dev.effectcert.proxy.framing.Framer;
 import dev.effectcert.proxy.framing.MessageSplitter;
 import dev.effectcert.proxy.message.Message;
@@ -63,7 +62,7 @@ final class Connection {
 
     /** Resets the client's connection, because the server cannot be reached. */
     void refuseClient() {
-        reportClose(CloseCause.REFUSED, Cause.REFUSED);
+        reportClose(Cause.REFUSED);
         framer.endRequests();
         requests.resetSource();
         policy.onClosed(this);
@@ -71,7 +70,7 @@ final class Connection {
 
     /** Discards all held data and resets both ends, as a fault. */
     void resetSockets() {
-        reportClose(CloseCause.FAULT, Cause.FAULT);
+        reportClose(Cause.FAULT);
         requests.discardData();
         replies.discardData();
         requests.resetSource();
@@ -82,7 +81,6 @@ final class Connection {
     /** Notes that a fault has discarded a message, and will reset the connection for it. */
     void noteDroppedMessage() {
         hasDroppedMessage = true;
-        observer.onMessageDropped();
     }
 
     /** Returns false once either end has begun to close. */
@@ -113,7 +111,7 @@ final class Connection {
         replies.flushUnlessHeld();
     }
 
-    private void reportClose(CloseCause oldCause, Cause cause) {
+    private void reportClose(Cause cause) {
         isOnlyServerFinished = false;
         if (isOpen) {
             isOpen = false;
@@ -121,7 +119,6 @@ final class Connection {
                     || (cause != Cause.SERVER && replies.hasWaitingData())
                     || (cause != Cause.CLIENT && requests.hasWaitingData());
             observer.onEnded(new ConnectionEnd(cause, framer.getCloseNotice(), framer.isFramed(), hasLostMessage));
-            observer.onClosed(oldCause);
         }
     }
 
@@ -161,25 +158,14 @@ final class Connection {
 
         @Override
         public void onInputEnded(boolean isClosed) {
-            CloseCause cause = findCloseCause();
-            boolean isError = isClosed || (cause == CloseCause.SERVER && framer.isCloseRequestedByServer());
+            boolean isError = isClosed || framer.getCloseNotice().isError();
             boolean isFirstEnd = isOpen;
-            reportClose(cause, fromClient ? Cause.CLIENT : Cause.SERVER);
+            reportClose(fromClient ? Cause.CLIENT : Cause.SERVER);
             isOnlyServerFinished = isFirstEnd && !fromClient && !isError;
             // A client that has only shut down its output may still wait for a reply.
             if (isClosed || !fromClient) {
                 framer.endRequests();
             }
-        }
-
-        private CloseCause findCloseCause() {
-            if (!fromClient && !framer.isCloseAnnounced()) {
-                return CloseCause.SERVER;
-            }
-            if (framer.isCloseRequestedByServer()) {
-                return CloseCause.REQUESTED_BY_SERVER;
-            }
-            return fromClient ? CloseCause.CLIENT : CloseCause.ANNOUNCED;
         }
 
         @Override

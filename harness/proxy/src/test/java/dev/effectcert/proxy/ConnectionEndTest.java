@@ -18,7 +18,6 @@ import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.proxy.framing.DetectingFramer;
-import dev.effectcert.proxy.monitor.ClaimShapes;
 import dev.effectcert.proxy.monitor.LinkMonitor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -306,12 +305,7 @@ class ConnectionEndTest {
 
     private LinkMonitor createMonitor(boolean hasConnectionOwnership) {
         return new LinkMonitor(
-                SENDER,
-                recorder,
-                Duration.ofMillis(100),
-                Duration.ofMillis(500),
-                hasConnectionOwnership ? new ClaimShapes() : null,
-                () -> {});
+                SENDER, recorder, Duration.ofMillis(100), Duration.ofMillis(500), hasConnectionOwnership, () -> {});
     }
 
     private Link openPostgres() {

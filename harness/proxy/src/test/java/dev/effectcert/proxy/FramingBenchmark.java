@@ -39,7 +39,12 @@ class FramingBenchmark {
     private static long measureExchange(String startup, String request, String reply, int exchangesPerConnection) {
         FakeRecorder recorder = new FakeRecorder();
         LinkMonitor monitor = new LinkMonitor(
-                new Sender(0, 0), recorder, Duration.ofSeconds(1), Duration.ofSeconds(5), null, () -> {});
+                new Sender(0, 0),
+                recorder,
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(5),
+                /* hasConnectionOwnership= */ false,
+                () -> {});
         ByteBuf requestData = encodeText(request);
         ByteBuf replyData = encodeText(reply);
         long startNs = System.nanoTime();

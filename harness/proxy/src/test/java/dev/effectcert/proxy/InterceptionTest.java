@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.proxy.framing.CloseNotice;
 import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.Message.Kind;
@@ -46,8 +47,7 @@ class InterceptionTest {
     private final HostLinks links = cell.openLinks(2);
     private final Interception interception = cell.getInterception();
     private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
-    private final BlockingQueue<ConnectionObserver.CloseCause> closeCauses = new LinkedBlockingQueue<>();
-    private volatile boolean hasDroppedMessage;
+    private final BlockingQueue<ConnectionEnd> ends = new LinkedBlockingQueue<>();
     private ServerSocket listener;
     private Socket client;
     private Socket server;
@@ -58,13 +58,8 @@ class InterceptionTest {
         fixture.routes.put(LinkFixture.STORE, new Route.Local(listener.getLocalPort()));
         links.setObserver((_, _) -> new ConnectionObserver() {
             @Override
-            public void onClosed(CloseCause cause) {
-                closeCauses.add(cause);
-            }
-
-            @Override
-            public void onMessageDropped() {
-                hasDroppedMessage = true;
+            public void onEnded(ConnectionEnd end) {
+                ends.add(end);
             }
         });
         client = LinkFixture.connectLink(links, LinkFixture.SERVICE_PORT);
@@ -86,7 +81,7 @@ class InterceptionTest {
         writeText(client, RENEW + CLAIM + RENEW);
         client.shutdownOutput();
         expectText(server, RENEW);
-        assertThat(closeCauses.take()).isEqualTo(ConnectionObserver.CloseCause.CLIENT);
+        assertThat(ends.take().cause()).isEqualTo(ConnectionEnd.Cause.CLIENT);
 
         List<Message> arrived = List.copyOf(messages);
         assertThat(arrived).extracting(Message::isBlocked).containsExactly(false, false, true);
@@ -108,7 +103,7 @@ class InterceptionTest {
         expectText(server, request);
         writeText(server, response);
         server.close();
-        assertThat(closeCauses.take()).isEqualTo(ConnectionObserver.CloseCause.ANNOUNCED);
+        assertThat(ends.take().notice()).isEqualTo(CloseNotice.BY_CLIENT);
 
         assertThat(interception.releaseAllMessages().join()).singleElement().matches(ReleasedMessage::isConnectionOpen);
         expectText(client, response);
@@ -139,7 +134,7 @@ class InterceptionTest {
         writeText(server, ":1\r\n");
 
         expectReset();
-        assertThat(hasDroppedMessage).isTrue();
+        assertThat(ends.take().hasLostMessage()).isTrue();
     }
 
     @Test
@@ -180,22 +175,21 @@ class InterceptionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"QUIT, ANNOUNCED", "PING, SERVER"})
-    void shouldReportWhetherTheServerAnnouncedItsClose(String command, ConnectionObserver.CloseCause expected)
-            throws Exception {
+    @CsvSource({"QUIT, BY_CLIENT", "PING, NONE"})
+    void shouldReportWhetherTheServerAnnouncedItsClose(String command, CloseNotice expected) throws Exception {
         String request = "*1\r\n$4\r\n" + command + "\r\n";
         writeText(client, request);
         expectText(server, request);
         writeText(server, "+OK\r\n");
         server.close();
 
-        assertThat(closeCauses.take()).isEqualTo(expected);
+        assertThat(ends.take().notice()).isEqualTo(expected);
     }
 
     @ParameterizedTest
-    @CsvSource({"keep-alive, close, REQUESTED_BY_SERVER", "close, close, CLIENT", "keep-alive, keep-alive, CLIENT"})
+    @CsvSource({"keep-alive, close, BY_SERVER", "close, close, BY_CLIENT", "keep-alive, keep-alive, NONE"})
     void shouldReportWhetherTheServerToldTheClientToClose(
-            String requestOption, String responseOption, ConnectionObserver.CloseCause expected) throws Exception {
+            String requestOption, String responseOption, CloseNotice expected) throws Exception {
         String request = "GET /ping HTTP/1.1\r\nConnection: " + requestOption + "\r\n\r\n";
         String response = "HTTP/1.1 204 No Content\r\nConnection: " + responseOption + "\r\n\r\n";
         writeText(client, request);
@@ -204,7 +198,7 @@ class InterceptionTest {
         expectText(client, response);
         client.close();
 
-        assertThat(closeCauses.take()).isEqualTo(expected);
+        assertThat(ends.take().notice()).isEqualTo(expected);
     }
 
     @Test
@@ -212,7 +206,7 @@ class InterceptionTest {
         cell.close();
 
         LinkFixture.assertClosedByProxy(client);
-        assertThat(closeCauses).isEmpty();
+        assertThat(ends).isEmpty();
         try (Socket otherClient = LinkFixture.connectLink(fixture.proxy.openLinks(0), LinkFixture.SERVICE_PORT);
                 Socket otherServer = listener.accept()) {
             writeText(otherClient, RENEW);
@@ -277,7 +271,7 @@ class InterceptionTest {
     private void expectReset() {
         assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(SocketException.class);
         assertThatThrownBy(() -> server.getInputStream().read()).isInstanceOf(SocketException.class);
-        assertThat(closeCauses).containsExactly(ConnectionObserver.CloseCause.FAULT);
+        assertThat(ends).map(ConnectionEnd::cause).containsExactly(ConnectionEnd.Cause.FAULT);
     }
 
     private static void writeText(Socket socket, String text) throws IOException {

@@ -109,7 +109,12 @@ public final class LinkFixture implements Recorder, AutoCloseable {
 
     LinkMonitor monitorLinks(HostLinks links, Sender sender) {
         LinkMonitor monitor = new LinkMonitor(
-                sender, this, plan.getServiceDelayThreshold(), plan.getStallThreshold(), null, () -> {});
+                sender,
+                this,
+                plan.getServiceDelayThreshold(),
+                plan.getStallThreshold(),
+                /* hasConnectionOwnership= */ false,
+                () -> {});
         links.setObserver(monitor);
         return monitor;
     }

@@ -7,6 +7,7 @@ public sealed interface Event
                 FaultEvent,
                 HostEvent,
                 LinkEvent,
+                RetiredEvent,
                 WorkflowEvent,
                 RunEvent,
                 CellEvent,

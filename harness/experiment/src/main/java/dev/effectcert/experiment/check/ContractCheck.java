@@ -1,6 +1,6 @@
 package dev.effectcert.experiment.check;
 
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.experiment.check.PartResult.State;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.manifest.Capability;
@@ -30,7 +30,7 @@ public final class ContractCheck {
     private final Consumer<PartResult> listener;
     private final Set<String> passedParts = new HashSet<>(Set.of("manifest"));
     private boolean hasFailed;
-    private List<ConnectionClosed> faultFreeClosures = List.of();
+    private List<ConnectionEnded> faultFreeClosures = List.of();
 
     private ContractCheck(EventLog log, CheckHooks hooks, CheckDeployment deployment, Consumer<PartResult> listener) {
         this.log = log;

@@ -3,7 +3,8 @@ package dev.effectcert.experiment.check;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.witness.writer.EvidenceWriter;
 import io.vertx.core.Context;
 import java.util.List;
@@ -26,11 +27,12 @@ final class EventLog {
         return events.stream().filter(type::isInstance).map(type::cast);
     }
 
-    /** Unlike {@link #streamEvents}, it does not fail once the log is full. */
-    List<ConnectionClosed> listClosures() {
+    /** Lists the ends that a service or a peer caused. Unlike {@link #streamEvents}, it does not fail once the log is full. */
+    List<ConnectionEnded> listClosures() {
         return events.stream()
-                .filter(ConnectionClosed.class::isInstance)
-                .map(ConnectionClosed.class::cast)
+                .filter(ConnectionEnded.class::isInstance)
+                .map(ConnectionEnded.class::cast)
+                .filter(end -> end.initiator() == Initiator.TARGET || end.initiator() == Initiator.ANNOUNCEMENT)
                 .toList();
     }
 

@@ -3,7 +3,7 @@ package dev.effectcert.experiment.check;
 import static dev.effectcert.experiment.check.ContractViolationException.requireCondition;
 import static dev.effectcert.experiment.check.TimingReview.formatMeasurement;
 
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.check.PartResult.State;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
@@ -36,7 +36,7 @@ final class TimingChecks {
     private final Manifest manifest;
     private final Timings declared;
     private final TimingReview review;
-    private final List<ConnectionClosed> faultFreeClosures;
+    private final List<ConnectionEnded> faultFreeClosures;
     private @Nullable Recovery crashTakeover;
 
     /** A workflow whose first step waits at its gate on {@code owner}. */
@@ -47,7 +47,7 @@ final class TimingChecks {
             CheckDriver driver,
             EventLog log,
             CheckHooks hooks,
-            List<ConnectionClosed> faultFreeClosures) {
+            List<ConnectionEnded> faultFreeClosures) {
         this.faultFreeClosures = faultFreeClosures;
         this.deployment = deployment;
         this.driver = driver;
@@ -190,7 +190,7 @@ final class TimingChecks {
 
     private Optional<Recovery> awaitRecovery(HeldStep step, Duration timeout) {
         Stopwatch sinceFault = startStopwatch();
-        long earlierClosureCount = log.streamEvents(ConnectionClosed.class).count();
+        long earlierClosureCount = log.listClosures().size();
         int otherHost = (step.owner().host() + 1) % CheckDeployment.HOSTS.size();
         // Any other engine's status may depend on the owner, which cannot answer.
         boolean mayAbandon = manifest.guarantee() == Guarantee.AT_MOST_ONCE;
@@ -210,19 +210,13 @@ final class TimingChecks {
     /** A close that the other hosts get too, after the same request and not from a restart, is the routine end of a stream. */
     private boolean hasLostConnection(Sender owner, long earlierClosureCount) {
         Set<String> routineShapes = Stream.concat(
-                        faultFreeClosures.stream(),
-                        log.streamEvents(ConnectionClosed.class).skip(earlierClosureCount))
+                        faultFreeClosures.stream(), log.listClosures().stream().skip(earlierClosureCount))
                 .filter(closure -> !closure.sender().equals(owner))
-                .map(TimingChecks::getRequestShape)
+                .map(ConnectionEnded::request)
                 .collect(Collectors.toSet());
-        return log.streamEvents(ConnectionClosed.class)
+        return log.listClosures().stream()
                 .skip(earlierClosureCount)
-                .anyMatch(
-                        closure -> closure.sender().equals(owner) && !routineShapes.contains(getRequestShape(closure)));
-    }
-
-    private static String getRequestShape(ConnectionClosed closure) {
-        return closure.traffic() == null ? "" : closure.traffic().request();
+                .anyMatch(closure -> closure.sender().equals(owner) && !routineShapes.contains(closure.request()));
     }
 
     private Duration getRecoveryTimeout(boolean isExpected) {

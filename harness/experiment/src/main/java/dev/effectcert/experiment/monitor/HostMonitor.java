@@ -3,7 +3,6 @@ package dev.effectcert.experiment.monitor;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.proxy.HostLinks;
-import dev.effectcert.proxy.monitor.ClaimShapes;
 import dev.effectcert.proxy.monitor.LinkMonitor;
 import dev.effectcert.proxy.monitor.RequestProfile;
 import dev.effectcert.supervisor.engine.HostClient;
@@ -11,7 +10,6 @@ import dev.effectcert.supervisor.engine.Incarnation;
 import dev.effectcert.supervisor.task.TaskScope;
 import java.time.Duration;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Records the liveness and the link traffic of one host, through all of its incarnations. Thread-safe. */
 public final class HostMonitor {
@@ -21,7 +19,7 @@ public final class HostMonitor {
     private final Recorder recorder;
     private final Duration stallThreshold;
     private final Duration serviceDelayThreshold;
-    private final @Nullable ClaimShapes claimShapes;
+    private final boolean hasConnectionOwnership;
     private final StallDetector stalls;
 
     private volatile Optional<LinkMonitor> linkMonitor = Optional.empty();
@@ -33,8 +31,8 @@ public final class HostMonitor {
             Recorder recorder,
             Duration stallThreshold,
             Duration serviceDelayThreshold,
-            @Nullable ClaimShapes claimShapes) {
-        this.claimShapes = claimShapes;
+            boolean hasConnectionOwnership) {
+        this.hasConnectionOwnership = hasConnectionOwnership;
         this.links = links;
         this.client = client;
         this.tasks = tasks;
@@ -48,7 +46,12 @@ public final class HostMonitor {
     /** Attributes the connections that are opened from now on to {@code sender}, which is about to start. */
     public void observeLinks(Sender sender) {
         LinkMonitor monitor = new LinkMonitor(
-                sender, recorder, serviceDelayThreshold, stallThreshold, claimShapes, () -> noteTraffic(sender));
+                sender,
+                recorder,
+                serviceDelayThreshold,
+                stallThreshold,
+                hasConnectionOwnership,
+                () -> noteTraffic(sender));
         linkMonitor = Optional.of(monitor);
         links.setObserver(monitor);
     }

@@ -72,7 +72,7 @@ public final class Host extends Supervisor {
                 recorder,
                 context.stallThreshold(),
                 context.serviceDelayThreshold(),
-                context.claimShapes());
+                context.manifest().hasConnectionOwnership());
     }
 
     public int getIndex() {

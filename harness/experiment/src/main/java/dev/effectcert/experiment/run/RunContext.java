@@ -10,7 +10,6 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.LinkSettings;
-import dev.effectcert.proxy.monitor.ClaimShapes;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Sandbox;
@@ -21,29 +20,10 @@ import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** What every part of an agent's run needs. */
 public record RunContext(
-        RunShare share,
-        Plan plan,
-        Gateway gateway,
-        TaskScope tasks,
-        Vertx vertx,
-        StartPolicy startPolicy,
-        @Nullable ClaimShapes claimShapes) {
-    public RunContext(
-            RunShare share, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx, StartPolicy startPolicy) {
-        this(
-                share,
-                plan,
-                gateway,
-                tasks,
-                vertx,
-                startPolicy,
-                plan.getManifest().hasConnectionOwnership() ? new ClaimShapes() : null);
-    }
-
+        RunShare share, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx, StartPolicy startPolicy) {
     public void recordEvent(Event event) {
         gateway.getRecorder().recordEvent(event);
     }
@@ -92,8 +72,7 @@ public record RunContext(
                 plan.getServiceDelayThreshold(),
                 deploymentGateway,
                 deploymentTasks,
-                vertx,
-                claimShapes);
+                vertx);
     }
 
     public List<Integer> listOwnHosts() {

@@ -40,8 +40,6 @@ final class AmqpFramer implements Framer {
     private boolean isInProtocolHeader = true;
 
     private CloseNotice closeNotice = CloseNotice.NONE;
-    private boolean isCloseAnnounced;
-    private boolean isCloseRequestedByServer;
 
     AmqpFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
@@ -54,18 +52,8 @@ final class AmqpFramer implements Framer {
     }
 
     @Override
-    public boolean isCloseRequestedByServer() {
-        return isCloseRequestedByServer;
-    }
-
-    @Override
     public CloseNotice getCloseNotice() {
         return closeNotice;
-    }
-
-    @Override
-    public boolean isCloseAnnounced() {
-        return isCloseAnnounced;
     }
 
     @Override
@@ -126,8 +114,6 @@ final class AmqpFramer implements Framer {
                         isInProtocolHeader || type == METHOD_FRAME || type == HEARTBEAT_FRAME,
                         "a frame on channel 0 has an unknown type");
                 boolean isClose = !isInProtocolHeader && type == METHOD_FRAME && body.readInt() == CONNECTION_CLOSE;
-                isCloseAnnounced |= isClose && fromClient;
-                isCloseRequestedByServer |= isClose && !fromClient;
                 if (isClose) {
                     readClose(fromClient);
                 }

@@ -14,6 +14,10 @@ public enum CloseNotice {
     /** The server announced the end by an error that answers a request or refuses the connection. */
     ERROR_REPLY;
 
+    public boolean isError() {
+        return this == ERROR || this == ERROR_REPLY;
+    }
+
     /** Returns the notice that holds after {@code later}. An error prevails, and otherwise the first notice does. */
     CloseNotice combineWith(CloseNotice later) {
         return this == NONE || later == ERROR_REPLY || (later == ERROR && this != ERROR_REPLY) ? later : this;

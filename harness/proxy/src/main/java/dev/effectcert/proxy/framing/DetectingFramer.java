@@ -90,11 +90,6 @@ public final class DetectingFramer implements Framer {
     }
 
     @Override
-    public boolean isCloseRequestedByServer() {
-        return framer.isCloseRequestedByServer();
-    }
-
-    @Override
     public boolean isFramed() {
         return framer.isFramed();
     }
@@ -102,11 +97,6 @@ public final class DetectingFramer implements Framer {
     @Override
     public CloseNotice getCloseNotice() {
         return isRefused ? CloseNotice.ERROR_REPLY : framer.getCloseNotice();
-    }
-
-    @Override
-    public boolean isCloseAnnounced() {
-        return pending.getOldest() == null && framer.isCloseAnnounced();
     }
 
     @Override

@@ -24,16 +24,6 @@ public interface Framer {
         return true;
     }
 
-    /** Returns whether the protocol has announced an orderly close, and no request is unanswered. */
-    default boolean isCloseAnnounced() {
-        return false;
-    }
-
-    /** Returns whether the server has told the client to leave, after which either of them may close first. */
-    default boolean isCloseRequestedByServer() {
-        return false;
-    }
-
     default CloseNotice getCloseNotice() {
         return CloseNotice.NONE;
     }

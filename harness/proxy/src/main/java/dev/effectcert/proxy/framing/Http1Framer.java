@@ -51,8 +51,6 @@ final class Http1Framer implements Framer {
     private final EmbeddedDecoder responses = new EmbeddedDecoder(new ResponseDecoder());
     private @Nullable Framer webSocket;
     private CloseNotice closeNotice = CloseNotice.NONE;
-    private boolean isCloseAnnounced;
-    private boolean isCloseRequestedByServer;
 
     private record Call(HttpRequest head, Request request) {}
 
@@ -71,11 +69,6 @@ final class Http1Framer implements Framer {
     }
 
     @Override
-    public boolean isCloseRequestedByServer() {
-        return isCloseRequestedByServer;
-    }
-
-    @Override
     public boolean isFramed() {
         return webSocket == null;
     }
@@ -83,11 +76,6 @@ final class Http1Framer implements Framer {
     @Override
     public CloseNotice getCloseNotice() {
         return webSocket == null ? closeNotice : webSocket.getCloseNotice();
-    }
-
-    @Override
-    public boolean isCloseAnnounced() {
-        return isCloseAnnounced;
     }
 
     @Override
@@ -174,10 +162,6 @@ final class Http1Framer implements Framer {
 
         private void readHead(HttpResponse response, Request request, int unreadBytes) {
             head = response;
-            isCloseAnnounced = !HttpUtil.isKeepAlive(response)
-                    || !HttpUtil.isKeepAlive(calls.getFirst().head());
-            isCloseRequestedByServer =
-                    isCloseAnnounced && HttpUtil.isKeepAlive(calls.getFirst().head());
             closeNotice = findCloseNotice(response);
             isStream = false;
             if (HttpUtil.isContentLengthSet(response) || isContentAlwaysEmpty(response)) {
@@ -190,7 +174,6 @@ final class Http1Framer implements Framer {
                 pending.endRequest(request);
             }
             isStream = isEventStream || !HttpUtil.isTransferEncodingChunked(response);
-            isCloseAnnounced |= !HttpUtil.isTransferEncodingChunked(response);
             if (isStream && splitter != null) {
                 splitter.endReply(unreadBytes, request.getExchange(), Outcome.UNKNOWN);
             }

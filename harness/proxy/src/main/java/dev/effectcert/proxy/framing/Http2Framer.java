@@ -27,8 +27,6 @@ final class Http2Framer implements Framer {
     private int lastStreamId;
     private boolean hasServerGoAway;
     private CloseNotice closeNotice = CloseNotice.NONE;
-    private boolean isCloseAnnounced;
-    private boolean isCloseRequestedByServer;
 
     Http2Framer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
@@ -48,18 +46,8 @@ final class Http2Framer implements Framer {
     }
 
     @Override
-    public boolean isCloseRequestedByServer() {
-        return isCloseRequestedByServer;
-    }
-
-    @Override
     public CloseNotice getCloseNotice() {
         return closeNotice;
-    }
-
-    @Override
-    public boolean isCloseAnnounced() {
-        return isCloseAnnounced;
     }
 
     @Override
@@ -160,9 +148,6 @@ final class Http2Framer implements Framer {
 
         @Override
         void readGoAway(int lastAcceptedStreamId, boolean isError) {
-            // A GOAWAY that answers the client's own is no request.
-            isCloseRequestedByServer |= !fromClient && !isCloseAnnounced;
-            isCloseAnnounced = !isError;
             hasServerGoAway |= !fromClient;
             CloseNotice serverNotice = isError ? CloseNotice.ERROR : CloseNotice.BY_SERVER;
             closeNotice = closeNotice.combineWith(fromClient ? CloseNotice.BY_CLIENT : serverNotice);

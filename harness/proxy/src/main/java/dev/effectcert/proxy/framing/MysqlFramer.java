@@ -43,7 +43,6 @@ final class MysqlFramer implements Framer {
     private boolean omitsEof;
     private boolean hasCommit;
     private CloseNotice closeNotice = CloseNotice.NONE;
-    private boolean isCloseAnnounced;
 
     /** {@code statement} is empty unless the command runs or prepares one. */
     private record Call(Request request, String statement, MysqlReply reply) {}
@@ -84,11 +83,6 @@ final class MysqlFramer implements Framer {
         return closeNotice;
     }
 
-    @Override
-    public boolean isCloseAnnounced() {
-        return isCloseAnnounced;
-    }
-
     private void readClientPacket(int sequence, ByteBuf packet) {
         if (!hasHandshake) {
             readHandshake(packet);
@@ -116,7 +110,6 @@ final class MysqlFramer implements Framer {
     /** Returns null for a command without a reply. */
     private @Nullable Request readCommand(ByteBuf packet) {
         byte command = packet.readByte();
-        isCloseAnnounced = command == 0x01;
         closeNotice = command == 0x01 ? closeNotice.combineWith(CloseNotice.BY_CLIENT) : closeNotice;
         return switch (command) {
             case 0x01, 0x18 -> null; // Quit, part of a long parameter
@@ -166,10 +159,6 @@ final class MysqlFramer implements Framer {
 
     private void endCall(Call call, @Nullable Exchange exchange) {
         MysqlReply reply = call.reply();
-        if (reply.getStatementId() == 0 && reply.getOutcome() != Outcome.ERROR) {
-            call.request().setInTransaction(reply.isInTransaction());
-            call.request().addSqlResult(reply.getResult());
-        }
         pending.endRequest(call.request());
         if (reply.getStatementId() != 0) {
             FramingException.require(statementsById.size() < MAX_PREPARED_STATEMENTS, "too many prepared statements");

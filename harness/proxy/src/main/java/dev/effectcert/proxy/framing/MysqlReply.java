@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 final class MysqlReply {
     private static final int OK = 0x00;
     private static final int LOCAL_FILE_REQUEST = 0xFB;
-    private static final int NULL_VALUE = 0xFB;
     private static final int EOF = 0xFE;
     static final int ERROR = 0xFF;
     private static final int IN_TRANSACTION_STATUS = 0x01;
@@ -35,7 +34,6 @@ final class MysqlReply {
     private int status;
     private int statementId;
     private Outcome outcome = Outcome.NONE;
-    private Request.SqlResult result = Request.SqlResult.NO_ROW;
 
     MysqlReply(State state, boolean omitsEof) {
         this.state = state;
@@ -55,7 +53,7 @@ final class MysqlReply {
             case DEFINITIONS -> --remainingPacketCount == 0 ? State.COMPLETE : state;
             case RESULT -> type == OK ? readEnd(packet, /* isEof= */ false) : readColumnCount(packet);
             case COLUMNS -> readColumn(packet);
-            case ROWS -> type == EOF ? readEnd(packet, !omitsEof) : readRow(packet);
+            case ROWS -> type == EOF ? readEnd(packet, !omitsEof) : readRow();
             case COMPLETE -> state;
         };
         return state == State.COMPLETE;
@@ -67,10 +65,6 @@ final class MysqlReply {
 
     Outcome getOutcome() {
         return outcome;
-    }
-
-    Request.SqlResult getResult() {
-        return (status & CURSOR_STATUS) == 0 ? result : Request.SqlResult.OTHER;
     }
 
     boolean isInTransaction() {
@@ -103,11 +97,7 @@ final class MysqlReply {
         return (status & CURSOR_STATUS) == 0 ? State.ROWS : next;
     }
 
-    /** A binary row begins with 0, and is not decoded. */
-    private State readRow(ByteBuf packet) {
-        int length = packet.getUnsignedByte(0);
-        boolean isFalse = length == NULL_VALUE || (length == 1 && packet.isReadable(2) && packet.getByte(1) == '0');
-        result = isFalse && result != Request.SqlResult.OTHER ? Request.SqlResult.FALSE : Request.SqlResult.OTHER;
+    private State readRow() {
         outcome = Outcome.ROWS;
         return State.ROWS;
     }

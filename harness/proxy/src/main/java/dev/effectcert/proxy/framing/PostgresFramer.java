@@ -19,8 +19,6 @@ final class PostgresFramer implements Framer {
     private static final int MAX_STATEMENT_BYTES = 16 * 1024;
     private static final int MAX_NAMES_BYTES = 256;
     private static final byte STARTUP_TYPE = 0;
-    /** The column count, and the length and the first byte of the first value. */
-    private static final int ROW_PREFIX_BYTES = Short.BYTES + Integer.BYTES + 1;
 
     private static final byte[] STARTUP = "startup".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] END_OF_COPY = "end of COPY".getBytes(StandardCharsets.US_ASCII);
@@ -42,8 +40,6 @@ final class PostgresFramer implements Framer {
     private boolean hasReadyForQuery;
     private boolean hasCommit;
     private CloseNotice closeNotice = CloseNotice.NONE;
-    private boolean isCloseAnnounced;
-    private boolean isCloseRequestedByServer;
 
     PostgresFramer(PendingRequests pending, @Nullable MessageSplitter splitter) {
         this.pending = pending;
@@ -60,18 +56,8 @@ final class PostgresFramer implements Framer {
     }
 
     @Override
-    public boolean isCloseRequestedByServer() {
-        return isCloseRequestedByServer;
-    }
-
-    @Override
     public CloseNotice getCloseNotice() {
         return closeNotice;
-    }
-
-    @Override
-    public boolean isCloseAnnounced() {
-        return isCloseAnnounced;
     }
 
     /** The JDBC driver pipelines BEGIN, which is answered at once even if the next statement waits for a lock. */
@@ -146,7 +132,6 @@ final class PostgresFramer implements Framer {
         @Override
         void readFrame(ByteBuf header, ByteBuf body) {
             byte type = header.getByte(0);
-            isCloseAnnounced = type == 'X'; // Terminate
             switch (type) {
                 case STARTUP_TYPE -> readStartup(body);
                 case 'X' -> { // Terminate
@@ -238,17 +223,12 @@ final class PostgresFramer implements Framer {
         @Override
         int getCopyLimit(ByteBuf header) {
             byte type = header.getByte(0);
-            if (type == 'D') {
-                return ROW_PREFIX_BYTES;
-            }
             return type == 'Z' || type == 'E' || (type == 'C' && splitter != null) ? MAX_NAMES_BYTES : 0;
         }
 
         @Override
         void readFrame(ByteBuf header, ByteBuf body) {
             byte type = header.getByte(0);
-            // ReadyForQuery follows every error but a fatal one.
-            isCloseRequestedByServer = type == 'E';
             if (type == 'E' && FatalErrors.matchesPostgres(body)) {
                 closeNotice = closeNotice.combineWith(batches.isEmpty() ? CloseNotice.ERROR : CloseNotice.ERROR_REPLY);
             }
@@ -261,7 +241,7 @@ final class PostgresFramer implements Framer {
             switch (type) {
                 case 'Z' -> readReadyForQuery(/* isIdle= */ body.readByte() == 'I');
                 case 'E' -> readError();
-                case 'D' -> readRow(body);
+                case 'D' -> outcome = Outcome.ROWS; // DataRow
                 case 'C', 's' -> { // CommandComplete, PortalSuspended
                     hasExecuted = true;
                     if (body.isReadable()
@@ -285,16 +265,6 @@ final class PostgresFramer implements Framer {
             }
         }
 
-        private void readRow(ByteBuf prefix) {
-            outcome = Outcome.ROWS;
-            int length = prefix.isReadable(ROW_PREFIX_BYTES - 1)
-                    ? prefix.skipBytes(Short.BYTES).readInt()
-                    : 0;
-            int value = length == 1 && prefix.isReadable() ? prefix.readByte() : -1;
-            boolean isFalse = length < 0 || value == 'f' || value == '0' || value == 0;
-            batches.getFirst().request.addSqlResult(isFalse ? Request.SqlResult.FALSE : Request.SqlResult.OTHER);
-        }
-
         private void readUnsolicitedMessage(byte type) {
             if (!isInReply && type == 'A' && splitter != null) {
                 splitter.endPush(getUnreadBytes(), Protocol.POSTGRES, "notification");
@@ -309,7 +279,6 @@ final class PostgresFramer implements Framer {
             closeNotice = closeNotice == CloseNotice.ERROR_REPLY ? CloseNotice.NONE : closeNotice;
             hasCommit |= hasExecuted && isIdle;
             hasExecuted = false;
-            batches.getFirst().request.setInTransaction(!isIdle);
             Exchange exchange = batches.getFirst().request.getExchange();
             if (transactions != null && exchange != null && batches.size() == 1) {
                 transactions.setOpen(exchange, !isIdle);

@@ -31,7 +31,6 @@ final class RespFramer implements Framer {
     private boolean hasSubscribed;
     private boolean isResp3;
     private CloseNotice closeNotice = CloseNotice.NONE;
-    private boolean isCloseAnnounced;
 
     private enum ReplyMode {
         ON,
@@ -59,11 +58,6 @@ final class RespFramer implements Framer {
     }
 
     @Override
-    public boolean isCloseAnnounced() {
-        return isCloseAnnounced;
-    }
-
-    @Override
     public boolean readServerData(ByteBuf data) {
         replies.readData(data);
         return true;
@@ -74,7 +68,6 @@ final class RespFramer implements Framer {
                 command.type() == RespReader.ARRAY && !command.strings().isEmpty(),
                 "a command is not an array of strings");
         String name = command.getKeyword(0);
-        isCloseAnnounced |= name.equals("QUIT");
         hasSubscribed |= name.endsWith(SUBSCRIPTION_SUFFIX);
         Request request = new Request(Shapes::removeIds, name.getBytes(StandardCharsets.ISO_8859_1));
         // The server answers nothing that follows QUIT.

@@ -1,8 +1,6 @@
 package dev.effectcert.proxy.monitor;
 
 import dev.effectcert.evidence.Recorder;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
@@ -15,24 +13,19 @@ import dev.effectcert.proxy.LinkTarget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Records what the links of one incarnation show: its waits, the workflows that it can have claimed, and the connections
- * that a service closed. Thread-safe.
+ * Records what the links of one incarnation show: its waits, the workflows that it can have claimed, and the ends of
+ * its connections. Thread-safe.
  */
 public final class LinkMonitor implements LinkObserver {
     final ServiceDelayMonitor delays;
     final ClaimBounds bounds;
-    final LostConnections lostConnections;
-    final LinkWorkflows workflows = new LinkWorkflows();
-    final @Nullable ClaimShapes claimShapes;
 
     private final Sender sender;
     private final Recorder recorder;
     private final long delayThresholdNs;
-    private final long minRecordedAgeNs;
+    private final boolean hasConnectionOwnership;
     private final Runnable trafficListener;
 
     /** One entry for each connection. Confined to the event loop. */
@@ -46,7 +39,6 @@ public final class LinkMonitor implements LinkObserver {
      * Creates the monitor of {@code sender}.
      *
      * @param maxRecordInterval how often a wait that continues is recorded
-     * @param claimShapes null without connection ownership
      * @param trafficListener runs on the event loop whenever the host has sent data
      */
     public LinkMonitor(
@@ -54,17 +46,15 @@ public final class LinkMonitor implements LinkObserver {
             Recorder recorder,
             Duration delayThreshold,
             Duration maxRecordInterval,
-            @Nullable ClaimShapes claimShapes,
+            boolean hasConnectionOwnership,
             Runnable trafficListener) {
-        this.claimShapes = claimShapes;
+        this.hasConnectionOwnership = hasConnectionOwnership;
         this.sender = sender;
         this.recorder = recorder;
         this.trafficListener = trafficListener;
         delayThresholdNs = delayThreshold.toNanos();
-        minRecordedAgeNs = maxRecordInterval.toNanos();
         delays = new ServiceDelayMonitor(sender, delayThreshold, maxRecordInterval, recorder);
         bounds = new ClaimBounds(sender, recorder, maxRecordInterval);
-        lostConnections = new LostConnections(sender, recorder);
     }
 
     @Override
@@ -85,7 +75,6 @@ public final class LinkMonitor implements LinkObserver {
     /** Must be called once per {@code delayThreshold}, on the event loop. */
     public void recordDueWaits() {
         delays.recordDueWaits();
-        lostConnections.recordReplacements();
     }
 
     /** Records the waits that have not ended, which a seal would otherwise leave out. */
@@ -118,12 +107,8 @@ public final class LinkMonitor implements LinkObserver {
         recorder.recordEvent(end);
     }
 
-    boolean isStopped() {
-        return isStopped;
-    }
-
     boolean hasConnectionOwnership() {
-        return claimShapes != null;
+        return hasConnectionOwnership;
     }
 
     long getTimeNs() {
@@ -136,38 +121,5 @@ public final class LinkMonitor implements LinkObserver {
 
     void noteTraffic() {
         trafficListener.run();
-    }
-
-    boolean isShortLived(long openedNs) {
-        return getTimeNs() - openedNs < minRecordedAgeNs;
-    }
-
-    /** A young connection cannot have timed out in a hold, and some hosts open one for each request. */
-    void recordClosureByHost(
-            LinkKind kind, long openedNs, @Nullable Long lastRequestNs, Supplier<ConnectionClosed.Traffic> describer) {
-        long nowNs = getTimeNs();
-        boolean isYoung = hasConnectionOwnership() ? isRecent(openedNs) : isShortLived(openedNs);
-        if (!isStopped && !isYoung) {
-            ConnectionClosed.Traffic traffic = describer.get();
-            recorder.recordEvent(new ConnectionClosedByHost(
-                    sender,
-                    nowNs - openedNs,
-                    lastRequestNs == null ? null : nowNs - lastRequestNs,
-                    traffic.workflows(),
-                    traffic.request(),
-                    workflows.countPossibleSessions(),
-                    kind == LinkKind.CLAIM ? traffic.waitNs() : null));
-        }
-    }
-
-    void recordClosure(
-            boolean isRequestPending,
-            boolean isDataUnanswered,
-            boolean isAfterMessage,
-            ConnectionClosed.Traffic traffic) {
-        if (!isStopped) {
-            recorder.recordEvent(
-                    new ConnectionClosed(sender, isRequestPending, isDataUnanswered, isAfterMessage, traffic));
-        }
     }
 }

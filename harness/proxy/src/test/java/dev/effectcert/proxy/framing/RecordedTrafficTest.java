@@ -63,7 +63,7 @@ class RecordedTrafficTest extends FramerFixture {
                 .doesNotContain(false);
         assertThat(segments.stream().flatMap(segment -> segment.requests().stream()))
                 .containsExactlyElementsOf(requests.listStarted());
-        assertThat(framer.isCloseAnnounced()).isEqualTo(isCloseAnnounced);
+        assertThat(framer.getCloseNotice() == CloseNotice.BY_CLIENT).isEqualTo(isCloseAnnounced);
         assertThat(describeMessages()).containsExactlyElementsOf(readLines(driver + ".messages"));
     }
 

@@ -12,15 +12,11 @@ import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosed;
-import dev.effectcert.evidence.event.HostEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
-import dev.effectcert.evidence.event.HostEvent.IdleConnectionLost;
-import dev.effectcert.evidence.event.HostEvent.LostConnectionDiscarded;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
@@ -108,27 +104,6 @@ final class FaultDescriber {
                         "took " + formatNanos(delay.durationNs()) + " to answer a status request");
             case RequestsProfiled profile ->
                 new EventText(profile.sender(), Kind.DETAIL, "profile", "its requests were timed under no fault");
-            case ConnectionClosed closed ->
-                new EventText(
-                        closed.sender(),
-                        Kind.FAULT,
-                        "closed",
-                        "a service or a peer closed "
-                                + (closed.requestPending()
-                                        ? "a connection with an unanswered request"
-                                        : "an idle connection"));
-            case ConnectionClosedByHost closed ->
-                new EventText(
-                        closed.sender(),
-                        Kind.FAULT,
-                        "closed",
-                        "closed a connection that had been open for " + formatNanos(closed.ageNs()));
-            case IdleConnectionLost lost ->
-                new EventText(
-                        lost.sender(), Kind.DETAIL, "closed", "lost an idle connection, which may remain in its pool");
-            case LostConnectionDiscarded discarded ->
-                new EventText(
-                        discarded.sender(), Kind.DETAIL, "discarded", "discarded a connection that had been closed");
             case ConnectionsReset reset ->
                 new EventText(
                         reset.sender(),

@@ -1,9 +1,16 @@
 package dev.effectcert.report.text;
 
+import static dev.effectcert.report.text.Formats.formatNanos;
+
 import dev.effectcert.evidence.event.LinkEvent;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
+import dev.effectcert.evidence.event.RetiredEvent;
+import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
+import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosedByHost;
+import dev.effectcert.evidence.event.RetiredEvent.IdleConnectionLost;
+import dev.effectcert.evidence.event.RetiredEvent.LostConnectionDiscarded;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.report.text.StepEvent.Kind;
 
@@ -26,6 +33,32 @@ final class LinkDescriber {
                         Kind.DETAIL,
                         "hold",
                         "the harness began to hold its message " + Formats.quoteText(hold.shape()));
+        };
+    }
+
+    static EventText describeRetired(RetiredEvent event) {
+        return switch (event) {
+            case ConnectionClosed closed ->
+                new EventText(
+                        closed.sender(),
+                        Kind.FAULT,
+                        "closed",
+                        "a service or a peer closed "
+                                + (closed.requestPending()
+                                        ? "a connection with an unanswered request"
+                                        : "an idle connection"));
+            case ConnectionClosedByHost closed ->
+                new EventText(
+                        closed.sender(),
+                        Kind.FAULT,
+                        "closed",
+                        "closed a connection that had been open for " + formatNanos(closed.ageNs()));
+            case IdleConnectionLost lost ->
+                new EventText(
+                        lost.sender(), Kind.DETAIL, "closed", "lost an idle connection, which may remain in its pool");
+            case LostConnectionDiscarded discarded ->
+                new EventText(
+                        discarded.sender(), Kind.DETAIL, "discarded", "discarded a connection that had been closed");
         };
     }
 

@@ -26,6 +26,7 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.LinkEvent;
+import dev.effectcert.evidence.event.RetiredEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
@@ -143,6 +144,7 @@ public final class StepDescriber {
             case ClaimEvent claim -> describeClaim(claim);
             case FaultEvent fault -> faults.describeFault(fault);
             case LinkEvent link -> LinkDescriber.describeLink(link);
+            case RetiredEvent retired -> LinkDescriber.describeRetired(retired);
             case HostEvent host -> FaultDescriber.describeHost(host);
             case WorkflowSubmitted submitted ->
                 new EventText(Kind.DETAIL, "submit", "submitted the workflow to host " + submitted.host());
