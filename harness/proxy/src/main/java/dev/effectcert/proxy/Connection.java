@@ -3,6 +3,7 @@ package dev.effectcert.proxy;
 import dev.effectcert.proxy.ConnectionEnd.Cause;
 import dev.effectcert.proxy.framing.Framer;
 import dev.effectcert.proxy.framing.MessageSplitter;
+import dev.effectcert.proxy.framing.Request;
 import dev.effectcert.proxy.message.Message;
 import io.netty.buffer.ByteBuf;
 
@@ -100,6 +101,11 @@ final class Connection {
 
     ConnectionObserver getObserver() {
         return observer;
+    }
+
+    String computeLastRequestShape() {
+        Request request = framer.getLastRequest();
+        return request == null ? "" : request.computeShape();
     }
 
     boolean mayConfirmCommit() {

@@ -6,16 +6,10 @@ package dev.effectcert.proxy;
  *
  * @param waitStartNs the {@link System#nanoTime} of the pending step request or, without one, of the latest request or
  *     release
- * @param claimAnswered whether the reply to the host's last claim request has been held and released. A claim request
- *     is that of a step exchange or, if there has been none, any request on a claim link
- * @param claimRequestBytes the size of that request, or 0
+ * @param claimAnswered whether the reply of the host's last step exchange has been held and released. If it
+ *     had none, a request on a claim link counts whose shape has had a reply to another racer that names the step
  */
-public record HoldState(
-        Progress stepExchanges,
-        Progress otherExchanges,
-        long waitStartNs,
-        boolean claimAnswered,
-        long claimRequestBytes) {
+public record HoldState(Progress stepExchanges, Progress otherExchanges, long waitStartNs, boolean claimAnswered) {
     /** Whether any of the exchanges has an unanswered request, and whether any has a held reply. */
     public record Progress(boolean requestPending, boolean replyHeld) {}
 

@@ -123,16 +123,15 @@ public final class HostLinks {
     /**
      * Holds the replies on the claim links or, if there is none, on all of the host's outgoing connections.
      *
-     * @param stepNames strings whose presence in a request or a reply ties it to the raced step
      * @param onChange runs on the event loop after each change of {@link ReplyHold#getState}
      */
-    public CompletableFuture<ReplyHold> holdReplies(Set<String> stepNames, Runnable onChange) {
+    public CompletableFuture<ReplyHold> holdReplies(RacedStep step, Runnable onChange) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     if (replyHold != null) {
                         throw new IllegalStateException("the replies of this host are already held for another race");
                     }
-                    replyHold = new ReplyHold(eventLoop, hasClaimLink, stepNames, onChange);
+                    replyHold = new ReplyHold(eventLoop, hasClaimLink, step, onChange);
                     return replyHold;
                 },
                 eventLoop);

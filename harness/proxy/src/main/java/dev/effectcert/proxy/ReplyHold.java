@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,21 +20,21 @@ import org.jspecify.annotations.Nullable;
 public final class ReplyHold {
     private final Executor eventLoop;
     private final boolean onClaimLink;
-    private final List<String> stepNames;
+    private final RacedStep step;
     private final Runnable onChange;
     private final Map<Connection, Exchange> exchanges = new HashMap<>();
+    /** The shapes of the requests that did not name the step, and whose replies have been released. */
+    private final Set<String> answeredShapes = new HashSet<>();
+
     private long lastActivityNs = System.nanoTime();
     private long lastStepRequestNs;
-    private @Nullable Exchange lastClaimExchange;
+    private @Nullable Exchange lastStepExchange;
     private volatile HoldState state;
 
-    ReplyHold(Executor eventLoop, boolean onClaimLink, Set<String> stepNames, Runnable onChange) {
+    ReplyHold(Executor eventLoop, boolean onClaimLink, RacedStep step, Runnable onChange) {
         this.eventLoop = eventLoop;
         this.onClaimLink = onClaimLink;
-        // Traffic is searched as ISO 8859-1, in which each byte is one character.
-        this.stepNames = stepNames.stream()
-                .map(name -> new String(name.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1))
-                .toList();
+        this.step = step;
         this.onChange = onChange;
         state = computeState();
     }
@@ -51,6 +52,9 @@ public final class ReplyHold {
                         if (exchange.replyHeld && (includeStepExchanges || !exchange.namesStep)) {
                             exchange.replyHeld = false;
                             released.add(connection);
+                            if (exchange.shape != null) {
+                                answeredShapes.add(exchange.shape);
+                            }
                             lastActivityNs = System.nanoTime();
                         }
                     });
@@ -70,14 +74,11 @@ public final class ReplyHold {
     void onRequest(Connection connection, ByteBuf data) {
         Exchange exchange = exchanges.computeIfAbsent(connection, _ -> new Exchange());
         exchange.requested = true;
-        exchange.requestBytes += data.readableBytes();
         exchange.requestPending = true;
         classifyExchange(exchange, data);
         lastActivityNs = System.nanoTime();
         if (exchange.namesStep) {
             lastStepRequestNs = lastActivityNs;
-        } else if (onClaimLink && (lastClaimExchange == null || !lastClaimExchange.namesStep)) {
-            lastClaimExchange = exchange;
         }
         publishState();
     }
@@ -87,8 +88,13 @@ public final class ReplyHold {
         exchange.requestPending = false;
         exchange.replyHeld = true;
         // A notification that names the step is not the racer's claim.
-        if (exchange.requested) {
+        if (exchange.requested && !exchange.namesStep) {
+            String shape = connection.computeLastRequestShape();
+            exchange.shape = shape;
             classifyExchange(exchange, data);
+            if (exchange.namesStep) {
+                step.addPollShape(shape);
+            }
         }
         publishState();
     }
@@ -104,9 +110,9 @@ public final class ReplyHold {
         }
         String text = exchange.searchedSuffix + data.toString(StandardCharsets.ISO_8859_1);
         exchange.searchedSuffix = text.substring(Math.max(0, text.length() - Limits.MAX_ID_BYTES));
-        if (stepNames.stream().anyMatch(text::contains)) {
+        if (step.isNamedIn(text)) {
             exchange.namesStep = true;
-            lastClaimExchange = exchange;
+            lastStepExchange = exchange;
         }
     }
 
@@ -121,8 +127,14 @@ public final class ReplyHold {
                 stepExchanges,
                 computeProgress(false),
                 stepExchanges.requestPending() ? lastStepRequestNs : lastActivityNs,
-                lastClaimExchange != null && lastClaimExchange.isAnswered(),
-                lastClaimExchange == null ? 0 : lastClaimExchange.requestBytes);
+                isClaimAnswered());
+    }
+
+    /** Only the winner's reply to a poll names the step. On a shared link, a loser's poll need not be its claim. */
+    private boolean isClaimAnswered() {
+        return lastStepExchange == null
+                ? onClaimLink && step.hasPollShape(answeredShapes)
+                : lastStepExchange.isAnswered();
     }
 
     private HoldState.Progress computeProgress(boolean namesStep) {
@@ -135,11 +147,13 @@ public final class ReplyHold {
 
     /** The traffic on one connection up to the release of its reply. */
     private static final class Exchange {
-        long requestBytes;
         boolean requested;
         boolean requestPending;
         boolean replyHeld;
         boolean namesStep;
+        /** Null until a request that did not name the step has a reply. */
+        @Nullable
+        String shape;
         /** A name may span two reads. */
         String searchedSuffix = "";
 

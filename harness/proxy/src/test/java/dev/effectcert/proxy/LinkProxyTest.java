@@ -320,7 +320,10 @@ class LinkProxyTest {
                 .completeOnTimeout(0, stall.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
 
-        links.holdReplies(Set.of(), blockThread).join().releaseReplies(true).join();
+        links.holdReplies(new RacedStep(Set.of()), blockThread)
+                .join()
+                .releaseReplies(true)
+                .join();
 
         await().untilAsserted(() -> assertThat(local.listEvents(AgentStalled.class))
                 .anyMatch(event -> event.durationNs() >= stall.toNanos()));
@@ -328,7 +331,8 @@ class LinkProxyTest {
 
     @Test
     void shouldKeepHoldingAStepReplyWhoseNameSpansTwoReads() throws IOException {
-        ReplyHold hold = links.holdReplies(Set.of("workflow-7"), () -> {}).join();
+        ReplyHold hold =
+                links.holdReplies(new RacedStep(Set.of("workflow-7")), () -> {}).join();
         try (Socket client = connectLink(links, CLAIM_PORT);
                 Socket server = listener.accept()) {
             for (String part : List.of("READ work", "flow-7")) {
@@ -345,6 +349,31 @@ class LinkProxyTest {
             hold.releaseReplies(true).join();
             assertThat(client.getInputStream().readAllBytes()).asString().isEqualTo("free");
             assertThat(hold.getState().claimAnswered()).isTrue();
+        }
+    }
+
+    @Test
+    void shouldCountAnEmptyPollOnlyIfItsShapeGaveAnotherRacerTheStep() throws IOException {
+        RacedStep step = new RacedStep(Set.of("workflow-7"));
+
+        assertThat(isClaimAnswered(step, "fetch next\n", "nothing")).isFalse();
+        assertThat(isClaimAnswered(step, "fetch next\n", "workflow-7")).isTrue();
+        assertThat(isClaimAnswered(step, "fetch next\n", "nothing")).isTrue();
+        assertThat(isClaimAnswered(step, "check pool\n", "nothing")).isFalse();
+    }
+
+    private boolean isClaimAnswered(RacedStep step, String request, String reply) throws IOException {
+        ReplyHold hold = links.holdReplies(step, () -> {}).join();
+        try (Socket client = connectLink(links, CLAIM_PORT);
+                Socket server = listener.accept()) {
+            writeText(client, request);
+            assertArrives(server, request);
+            writeText(server, reply);
+            await().until(() -> hold.getState().hasHeldReply());
+            hold.releaseReplies(true).join();
+            return hold.getState().claimAnswered();
+        } finally {
+            links.stopHoldingReplies().join();
         }
     }
 

@@ -66,7 +66,7 @@ class TunnelMonitorTest {
             CompletableFuture<Boolean> resumption = new CompletableFuture<>();
             var _ = remote.proxy
                     .openLinks(1)
-                    .holdReplies(Set.of(), resumption::join)
+                    .holdReplies(new RacedStep(Set.of()), resumption::join)
                     .thenCompose(hold -> hold.releaseReplies(true));
             try {
                 await().atMost(timeout)

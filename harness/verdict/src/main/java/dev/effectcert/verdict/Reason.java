@@ -135,6 +135,10 @@ public enum Reason {
             UNOBSERVABLE,
             "The run skipped its remaining work after a provisional violation.",
             "Correct the violation, or run again without --fail-fast."),
+    TRAFFIC_ENCRYPTED(
+            UNOBSERVABLE,
+            "A host encrypted its traffic, so the harness could not see which messages to race and to fault.",
+            "Turn off TLS and GSSAPI encryption between the engine's processes for the run, as with sslmode=disable. That traffic stays on the lab's machines."),
     CLAIM_NOT_PROBED(
             UNOBSERVABLE,
             "Too few races were proven, because executors did not report entering the claim.",
@@ -157,8 +161,8 @@ public enum Reason {
             "Remove waits from the claim, or raise windows.barrierTimeout in the profile."),
     CLAIM_NOT_OBSERVED(
             UNOBSERVABLE,
-            "Too few races were proven, because claim results did not wait for a service's reply.",
-            "Claim through a proxied service address between the entry and the result, and declare claimLink if the claim's requests do not name the step."),
+            "Too few races were proven, because claim results did not wait for the reply to a request that names the step.",
+            "Claim through a proxied service address between the entry and the result, and put the workflow id, the step token or the logical id verbatim in the claim's request."),
     RACE_NOT_DELIVERED(
             UNOBSERVABLE,
             "Too few races were proven, because the raced steps were not delivered.",

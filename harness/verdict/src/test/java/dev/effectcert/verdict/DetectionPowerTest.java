@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Verdict.DetectionPower.Shares;
@@ -64,6 +66,15 @@ class DetectionPowerTest {
         assertThat(verdict.detectionPower().afterCompletion().pass()).isGreaterThan(0.05);
         assertThat(verdict.getResult(SINGLE_EFFECT).reason()).isEqualTo(LOW_DETECTION_POWER);
         assertThat(verdict.outcome()).isEqualTo(Outcome.BLOCKED);
+    }
+
+    @Test
+    void shouldNotCertifyARunWithAnEncryptedLinkEvenIfItsRacesAreProven() {
+        addToAllHosts(history, sender -> new TrafficEncrypted(sender, NodeId.ofMember("store", 0)));
+
+        assertThat(history.judgeRun().outcome()).isEqualTo(Outcome.PASS);
+        assertThat(judgeAsCertifying().getResult(Requirement.RACE_PROVEN).reason())
+                .isEqualTo(Reason.TRAFFIC_ENCRYPTED);
     }
 
     private Verdict judgeAsCertifying() {

@@ -80,6 +80,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
@@ -91,6 +92,7 @@ import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Race;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.io.IOException;
@@ -232,6 +234,16 @@ class ReasonTest {
                         round -> round.step() < stepCount
                                 ? new LockstepRound(round.step(), round.race(), 1, Map.of())
                                 : round);
+            case TRAFFIC_ENCRYPTED ->
+                history.addEvents(SETUP_MS, 0, new TrafficEncrypted(A, NodeId.ofMember("store", 0)))
+                        .replaceEvents(
+                                ClaimReported.class,
+                                result -> new ClaimReported(
+                                        result.step(),
+                                        result.dispatch(),
+                                        result.sender(),
+                                        result.won(),
+                                        result.step() >= stepCount));
             case CLAIM_NOT_OBSERVED ->
                 history.replaceEvents(
                         ClaimReported.class,

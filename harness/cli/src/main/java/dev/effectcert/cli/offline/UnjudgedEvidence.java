@@ -8,6 +8,7 @@ import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
+import dev.effectcert.evidence.event.RetiredEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent;
@@ -130,7 +131,7 @@ final class UnjudgedEvidence {
             workflows.set(evidence.getPlan().getWorkflowOfStep(step).index());
         }
         List<Class<? extends Event>> types =
-                List.of(FaultEvent.class, HostEvent.class, AgentStalled.class, ClockMarker.class);
+                List.of(FaultEvent.class, HostEvent.class, RetiredEvent.class, AgentStalled.class, ClockMarker.class);
         SortedMap<RecordId, EvidenceRecord> records = new ConcurrentSkipListMap<>();
         evidence.scanRecords(
                 RecordFilter.selectRecords(steps, types).withWorkflows(workflows),

@@ -34,8 +34,8 @@ public sealed interface ClaimEvent extends Event {
     /**
      * Recorded before the claim result is answered.
      *
-     * @param awaitedReply in a lockstep race, whether the result waited for a held reply: the racer's last request on
-     *     its claim links had been answered, and that reply released, before the result arrived
+     * @param awaitedReply in a lockstep race, whether the result waited for a held reply: the racer's last exchange that
+     *     named the step had been answered, and that reply released, before the result arrived
      */
     record ClaimReported(int step, int dispatch, Sender sender, boolean won, boolean awaitedReply)
             implements ClaimEvent {}

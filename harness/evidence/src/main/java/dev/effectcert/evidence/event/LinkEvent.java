@@ -1,6 +1,7 @@
 package dev.effectcert.evidence.event;
 
 import dev.effectcert.plan.NodeId;
+import java.util.List;
 
 /** What the proxy saw of a host's connections. These records do not say what a connection held. */
 public sealed interface LinkEvent extends Event {
@@ -37,6 +38,37 @@ public sealed interface LinkEvent extends Event {
     /** An experiment has begun to hold a message. Its release is a {@link HostEvent.MessageHeld}. */
     record MessageHoldStarted(Sender sender, String shape, boolean fromHost, boolean idleTraffic)
             implements LinkEvent {}
+
+    /** The host has begun TLS or GSSAPI encryption with {@code target}. Each incarnation has one record for each target. */
+    record TrafficEncrypted(Sender sender, NodeId target) implements LinkEvent {}
+
+    /**
+     * In a cell under no fault, step 0 of a workflow was dispatched to {@code sender}, and one message of its claim was
+     * held while a rival claimed the step. Recorded when the workflow has ended.
+     *
+     * @param shape the {@link HostEvent.MessageHeld#shape} of that message, whose request named the step
+     * @param fromHost whether the message was the request, and not its reply
+     * @param rival the rival's state when the message was released
+     * @param holder the result of {@code sender}; {@code UNKNOWN} if it had none, or if it went on during the hold
+     * @param requestCounts for each gate entry of the workflow, how many requests of this shape its host had sent since
+     *     the previous entry or the submission; then how many the last of those hosts sent afterwards
+     */
+    record ClaimRaced(
+            Sender sender,
+            String shape,
+            boolean fromHost,
+            ClaimState rival,
+            ClaimState holder,
+            List<Integer> requestCounts)
+            implements LinkEvent {}
+
+    enum ClaimState {
+        WON,
+        LOST,
+        /** It has no result, one request that names the step has waited for half of the hold, and no stall explains that. */
+        WAITING,
+        UNKNOWN
+    }
 
     enum Initiator {
         HOST,

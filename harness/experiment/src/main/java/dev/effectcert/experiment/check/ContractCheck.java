@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.check;
 
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.experiment.check.PartResult.State;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.manifest.Capability;
@@ -85,7 +86,10 @@ public final class ContractCheck {
         runPart("effects", "start", workflows::checkEffects);
         runPart("effect-ids", "effects", workflows::checkEffectIds);
         runPart("status", "effects", workflows::checkStatus);
-        runPart("links", "status", deployment::checkLinks);
+        runPart("links", "status", () -> {
+            deployment.checkLinks();
+            checkPlainTraffic();
+        });
         runPart("idempotent-start", "status", workflows::checkIdempotentStart);
         runPart("retry", "status", steps::checkRetry);
         runPart("awaits-dispatch", "status", dispatches::checkAwaitsDispatch);
@@ -110,6 +114,17 @@ public final class ContractCheck {
             LinkLog links = deployment.getLinkLog();
             runPart("topology", "health", links::requirePermittedLinks, links::describeLinks);
         }
+    }
+
+    private void checkPlainTraffic() {
+        log.streamEvents(TrafficEncrypted.class).findFirst().ifPresent(encryption -> {
+            throw new ContractViolationException(
+                    "Host %d encrypted its traffic to %s, and such a run never certifies. Turn off TLS and GSSAPI encryption between the engine's processes, as with sslmode=disable."
+                            .formatted(
+                                    encryption.sender().host(),
+                                    Objects.requireNonNullElse(
+                                            encryption.target().service(), "a peer")));
+        });
     }
 
     private String measureTimings() {

@@ -110,7 +110,7 @@ final class DispatchChecks implements RaceDriver {
                 raceCount++) {
             requireCondition(
                     raceCount < MAX_RACES,
-                    "In %d races, the claim results did not wait for a reply on a proxied link. Make the real claim after the claim entry's response and before the result, %s."
+                    "In %d races, the claim results did not wait for a reply on a proxied link. Make the real claim after the claim entry's response and before the result, %s, and put the workflowId, the stepToken or the logicalId verbatim in its request."
                             .formatted(MAX_RACES, describeClaimLink()));
             workflow = driver.createSequence(NO_GATE, true);
             driver.startWorkflow(0, workflow);
@@ -175,8 +175,7 @@ final class DispatchChecks implements RaceDriver {
                 .filter(ServiceSpec::claimLink)
                 .findFirst()
                 .map(service -> "through " + EnvironmentVariables.getClaimPortName(service.name()))
-                .orElse(
-                        "through a service's or peer's proxied port, and either name the workflowId in its request or declare claimLink");
+                .orElse("through a service's or peer's proxied port");
     }
 
     private <T extends ClaimEvent> Stream<T> streamClaims(Class<T> type, TestWorkflow workflow) {

@@ -9,6 +9,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
@@ -48,6 +49,7 @@ public final class CellExplorer {
     private final IdleTraffic idleTraffic = new IdleTraffic();
     private final ResubmissionQueue resubmissions = new ResubmissionQueue();
     private boolean needsIdleBaseline;
+    private boolean needsClaimSearch = true;
 
     /** Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic. */
     public CellExplorer(Cell cell, Plan plan, Supplier<List<EvidenceRecord>> cellRecords) {
@@ -116,6 +118,18 @@ public final class CellExplorer {
             Waits.sleepFor(isTraced ? times.getExpiryTime() : times.getHeartbeatTime());
             needsIdleBaseline = false;
         }
+        if (needsClaimSearch && !isTraced && holdsRequest(experiment)) {
+            needsClaimSearch = false;
+            new ClaimSearch((requestIndex, holdsRequest) -> new ClaimRace(
+                                    cell,
+                                    times,
+                                    new MessageHolds(cell, idleTraffic),
+                                    cellRecords,
+                                    requestIndex,
+                                    holdsRequest)
+                            .runRace())
+                    .runRaces();
+        }
         boolean hasFaults = !experiment.injections().isEmpty();
         if (hasFaults) {
             cell.getRecorder().recordEvent(new ExperimentStarted(experiment));
@@ -135,6 +149,12 @@ public final class CellExplorer {
             cell.getRecorder().recordEvent(new ExperimentEnded());
         }
         return interpreter;
+    }
+
+    /** The judge dates a claim from the release of a held request only if the cell has shown that it is the claim. */
+    private static boolean holdsRequest(Experiment experiment) {
+        return experiment.injections().stream()
+                .anyMatch(injection -> injection.point().kind() == Point.Kind.REQUEST);
     }
 
     private void observeMessages(Consumer<Message> observer) {

@@ -78,14 +78,7 @@ final class ControlRaces implements AutoCloseable {
             });
             List<HeldRacer> racers = HeldRacer.holdReplies(parked, this::getLinks, List.of(), barrier.getSignal());
             // The shortest settle time is the hardest case for the proxy.
-            new Lockstep(
-                            barrier,
-                            racers,
-                            gateway.getRecorder(),
-                            windows,
-                            new SettleTime(Duration.ZERO),
-                            new ClaimSizes())
-                    .runRounds();
+            new Lockstep(barrier, racers, gateway.getRecorder(), windows, new SettleTime(Duration.ZERO)).runRounds();
             barrier.awaitSenders();
         }
     }

@@ -4,11 +4,11 @@ import dev.effectcert.evidence.event.ClaimEvent.RacerState;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.proxy.HoldState;
 import dev.effectcert.proxy.HostLinks;
+import dev.effectcert.proxy.RacedStep;
 import dev.effectcert.proxy.ReplyHold;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -30,13 +30,13 @@ record HeldRacer(Racer racer, HostLinks links, ReplyHold hold) {
     /** Starts holding the replies of {@code racers}. Their logical ids name the step, as do {@code harnessNames}. */
     static List<HeldRacer> holdReplies(
             List<Racer> racers, IntFunction<HostLinks> linksByHost, List<String> harnessNames, ChangeSignal signal) {
-        Set<String> names = Stream.concat(
-                        harnessNames.stream(), racers.stream().flatMap(racer -> racer.getLogicalId().stream()))
-                .filter(name -> name.length() >= MIN_NAME_LENGTH)
-                .collect(Collectors.toSet());
+        RacedStep step = new RacedStep(
+                Stream.concat(harnessNames.stream(), racers.stream().flatMap(racer -> racer.getLogicalId().stream()))
+                        .filter(name -> name.length() >= MIN_NAME_LENGTH)
+                        .collect(Collectors.toSet()));
         return applyConcurrently(racers, racer -> {
             HostLinks links = linksByHost.apply(racer.getHost());
-            return links.holdReplies(names, signal::signalChange).thenApply(hold -> new HeldRacer(racer, links, hold));
+            return links.holdReplies(step, signal::signalChange).thenApply(hold -> new HeldRacer(racer, links, hold));
         });
     }
 

@@ -5,7 +5,6 @@ import dev.effectcert.evidence.event.ClaimEvent.LockstepRound;
 import dev.effectcert.evidence.event.ClaimEvent.RacerState;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Race;
-import dev.effectcert.supervisor.task.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,16 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rounds of one lockstep race, owned by the thread that runs it. No racer gets the reply to its read until every
  * other has read too, so a claim that reads and then writes has several winners wherever its probe is.
  *
  * <p>Racers may need different numbers of requests before the read, as when only one has to open a connection. So
- * while some racer is behind, a round releases only the replies that do not name the step. If no request
- * names it, a round releases only the racers that {@link ClaimSizes} shows to be furthest behind.
+ * while some racer is behind, a round releases only the replies that do not name the step.
  */
 final class Lockstep {
     /** More than a connection set-up with authentication takes. */
@@ -36,15 +32,12 @@ final class Lockstep {
     private final Recorder recorder;
     private final Profile.Windows windows;
     private final SettleTime settleTime;
-    private final ClaimSizes claimSizes;
-    private final Map<Racer, List<Long>> requestSizes = new HashMap<>();
     private final List<HeldRacer> racers;
     private final List<HeldRacer> active;
     private final Map<Integer, RacerState> statesByDispatch = new HashMap<>();
     private int roundCount;
     private int catchUpRoundCount;
     private long catchUpStartNs;
-    private @Nullable Deadline sizeAlignmentDeadline;
     private boolean aligning = true;
     private boolean stepExchangeSeen;
 
@@ -53,9 +46,7 @@ final class Lockstep {
             List<HeldRacer> racers,
             Recorder recorder,
             Profile.Windows windows,
-            SettleTime settleTime,
-            ClaimSizes claimSizes) {
-        this.claimSizes = claimSizes;
+            SettleTime settleTime) {
         this.barrier = barrier;
         this.racers = racers;
         this.recorder = recorder;
@@ -79,11 +70,6 @@ final class Lockstep {
             }
         } finally {
             HeldRacer.stopHolding(active);
-        }
-        if (!stepExchangeSeen) {
-            requestSizes.entrySet().stream()
-                    .filter(entry -> entry.getKey().hasWon())
-                    .forEach(entry -> claimSizes.addWinningClaim(entry.getValue()));
         }
         return Collections.frequency(statesByDispatch.values(), RacerState.TIMED_OUT);
     }
@@ -110,11 +96,7 @@ final class Lockstep {
         if (!waiting.isEmpty() || states.containsValue(RacerState.TIMED_OUT)) {
             recordRound();
         }
-        List<HeldRacer> released = selectFurthestBehind(waiting);
-        released.forEach(held -> requestSizes
-                .computeIfAbsent(held.racer(), _ -> new ArrayList<>())
-                .add(held.hold().getState().claimRequestBytes()));
-        HeldRacer.releaseReplies(released, !catchingUp);
+        HeldRacer.releaseReplies(waiting, !catchingUp);
         // The heartbeats of a racer that waits for a lock keep flowing.
         HeldRacer.releaseReplies(
                 selectRacers(states, Set.of(RacerState.AWAITING_SERVICE)).stream()
@@ -134,29 +116,8 @@ final class Lockstep {
         if (!states.containsValue(RacerState.REPLY_HELD)) {
             return states;
         }
-        List<HeldRacer> waiting = selectRacers(states, Set.of(RacerState.REPLY_HELD));
-        boolean isUneven = needsCatchUp() || selectFurthestBehind(waiting).size() < waiting.size();
-        Thread.sleep(isUneven ? SettleTime.MINIMUM : settleTime.getDuration());
+        Thread.sleep(needsCatchUp() ? SettleTime.MINIMUM : settleTime.getDuration());
         return HeldRacer.awaitStates(active, barrier.getSignal(), windows);
-    }
-
-    /** A racer that stays behind may be retrying a lock that a held racer owns, so all are selected after {@code serviceTimeout}. */
-    private List<HeldRacer> selectFurthestBehind(List<HeldRacer> waiting) {
-        TreeMap<Integer, List<HeldRacer>> racersByRemainingCount = waiting.stream()
-                .collect(Collectors.groupingBy(
-                        held -> claimSizes.countRemainingRequests(
-                                held.hold().getState().claimRequestBytes()),
-                        TreeMap::new,
-                        Collectors.toList()));
-        if (stepExchangeSeen || racersByRemainingCount.size() < 2) {
-            return waiting;
-        }
-        if (sizeAlignmentDeadline == null) {
-            sizeAlignmentDeadline = Deadline.fromTimeout(windows.serviceTimeout());
-        }
-        return sizeAlignmentDeadline.hasPassed()
-                ? waiting
-                : racersByRemainingCount.lastEntry().getValue();
     }
 
     private boolean needsCatchUp() {

@@ -21,7 +21,6 @@ final class RaceRunner {
     private final DispatchTable dispatches;
     private final Profile.Windows windows;
     private final SettleTime settleTime;
-    private final ClaimSizes claimSizes = new ClaimSizes();
     private final AtomicInteger provenCount = new AtomicInteger();
     private volatile boolean claimsNameStep;
 
@@ -84,8 +83,7 @@ final class RaceRunner {
                     ? Optional.of("fewer than two executors reported a claim entry within barrierTimeout")
                     : Optional.empty();
         }
-        Lockstep lockstep =
-                new Lockstep(barrier, holdReplies(barrier, parked), recorder, windows, settleTime, claimSizes);
+        Lockstep lockstep = new Lockstep(barrier, holdReplies(barrier, parked), recorder, windows, settleTime);
         int timedOutCount = lockstep.runRounds();
         if (lockstep.hasSeenStepExchange()) {
             claimsNameStep = true;

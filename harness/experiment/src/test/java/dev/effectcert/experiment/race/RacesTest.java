@@ -117,8 +117,7 @@ class RacesTest {
             LockSupport.parkNanos(empty ? Duration.ofMillis(800).toNanos() : 0);
             return empty;
         };
-        startEngine(
-                1, true, queue, (host, key, store) -> COMPARE_AND_SET.claimStep(host, "queue" + key.hashCode(), store));
+        startEngine(1, true, queue, (host, key, store) -> COMPARE_AND_SET.claimStep(host, "queue-" + key, store));
 
         assertLockstepRaces(1, WIDTH);
         assertThat(engine.links.listEvents(LockstepRound.class).getFirst().racers())
@@ -176,34 +175,6 @@ class RacesTest {
                 .hasMessageContaining("proven races");
     }
 
-    @Test
-    void shouldAlignRacersByRequestSizeIfNoRequestNamesTheStep() throws Exception {
-        engine = new ThreadEngine(
-                createProfile(5, BARRIER_TIMEOUT, /* serviceTimeout= */ BARRIER_TIMEOUT),
-                true,
-                createRegisters(),
-                addUnevenPreamble((host, key, store) -> READ_THEN_WRITE.claimStep(host, encodeKey(key), store)));
-
-        assertThat(runRaces()).isEmpty();
-
-        // The first race gives the sizes.
-        assertWinnerCounts(race -> race.id() > 0, WIDTH);
-    }
-
-    @Test
-    void shouldProveRacesOfALockThatIsRetriedIfNoRequestNamesTheStep() throws Exception {
-        startEngine(3, true, createLockingStore(), (host, key, store) -> {
-            while (!sendRequest(store, "TRYLOCK table")) {
-                Thread.onSpinWait();
-            }
-            boolean won = READ_THEN_WRITE.claimStep(host, encodeKey(key), store);
-            sendRequest(store, "UNLOCK");
-            return won;
-        });
-
-        assertLockstepRaces(1, WIDTH);
-    }
-
     /** The winner of the conditional write deletes it on completion, so only a follower that read before that wins again. */
     @Test
     void shouldExposeAStaleReadThatIsTheThirdRequestOfAClaim() throws Exception {
@@ -226,7 +197,7 @@ class RacesTest {
 
     /** Each pool check has the size of the request that the racer ahead sends in the same round. */
     @Test
-    void knownIssueProvenRaceMissesReadThenWriteIfOpaqueRequestsHaveEqualSizes() throws Exception {
+    void shouldNotCountARaceInWhichNoRequestNamesTheStep() throws Exception {
         startEngine(2, true, createRegisters(), (host, key, store) -> {
             for (int index = 0; index < host; index++) {
                 sendRequest(store, "?".repeat((RegisterService.READ + encodeKey(key)).length()));
@@ -235,14 +206,9 @@ class RacesTest {
             return READ_THEN_WRITE.claimStep(host, encodeKey(key), store);
         });
         assertThat(runRaces()).isEmpty();
-        assertThat(engine.races.getProvenCount()).isEqualTo(2);
 
-        assertThatThrownBy(() -> assertThat(engine.listResults(_ -> true).getLast())
-                        .filteredOn(ClaimReported::won)
-                        .as("winners")
-                        .hasSizeGreaterThan(1))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("winners");
+        assertThat(engine.races.getProvenCount()).isZero();
+        assertThat(engine.links.listEvents(ClaimReported.class)).isNotEmpty().noneMatch(ClaimReported::awaitedReply);
     }
 
     @Test

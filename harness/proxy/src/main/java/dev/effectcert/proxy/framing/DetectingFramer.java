@@ -30,11 +30,21 @@ public final class DetectingFramer implements Framer {
 
     private static final int POSTGRES_CANCEL_CODE = 1234 << 16 | 5678;
 
+    /** The headers of the record and of the message, and the version. Another protocol's packet may contain it. */
+    private static final Pattern TLS_CLIENT_HELLO =
+            Pattern.compile("(?s)\\x16\\x03[\\x00-\\x04]..\\x01\\x00..\\x03[\\x01-\\x03]");
+    /** A protocol may exchange a few messages before it turns to TLS. */
+    private static final int MAX_READS_BEFORE_TLS = 8;
+
+    private static final int MAX_BYTES_BEFORE_TLS = 256;
+
+    private final RequestListener listener;
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
     private Framer framer;
     private boolean isNegotiatingEncryption;
     private boolean isRefused;
+    private int remainingPlainReadCount = MAX_READS_BEFORE_TLS;
     /** Null once the protocol is known. */
     private @Nullable EarlyData earlyData = new EarlyData(Unpooled.buffer(0), Unpooled.buffer(0));
 
@@ -46,6 +56,7 @@ public final class DetectingFramer implements Framer {
     }
 
     public DetectingFramer(RequestListener listener, @Nullable MessageSplitter splitter) {
+        this.listener = listener;
         this.splitter = splitter;
         pending = new PendingRequests(listener, splitter);
         framer = new BurstFramer(pending, null);
@@ -53,6 +64,21 @@ public final class DetectingFramer implements Framer {
 
     @Override
     public boolean readClientData(ByteBuf data) {
+        boolean hasRequest = frameClientData(data);
+        if (remainingPlainReadCount > 0) {
+            remainingPlainReadCount--;
+            int length = Math.min(data.readableBytes(), MAX_BYTES_BEFORE_TLS);
+            if (!framer.isFramed()
+                    && TLS_CLIENT_HELLO
+                            .matcher(data.toString(data.readerIndex(), length, StandardCharsets.ISO_8859_1))
+                            .find()) {
+                listener.onEncrypted();
+            }
+        }
+        return hasRequest;
+    }
+
+    private boolean frameClientData(ByteBuf data) {
         appendData(/* fromClient= */ true, data);
         try {
             if (earlyData != null) {
@@ -69,6 +95,9 @@ public final class DetectingFramer implements Framer {
         appendData(/* fromClient= */ false, data);
         if (earlyData != null) {
             earlyData.fromServer().writeBytes(data, data.readerIndex(), data.readableBytes());
+            if (isNegotiatingEncryption && data.readableBytes() == 1 && data.getByte(data.readerIndex()) == 'G') {
+                listener.onEncrypted(); // PostgreSQL has accepted GSSAPI.
+            }
             isRefused |= FatalErrors.matchesGreeting(earlyData.fromServer());
             if (earlyData.fromServer().readableBytes() > MAX_EARLY_SERVER_BYTES) {
                 earlyData = null;
@@ -87,6 +116,11 @@ public final class DetectingFramer implements Framer {
     @Override
     public boolean mayConfirmCommit() {
         return !isNegotiatingEncryption && framer.mayConfirmCommit();
+    }
+
+    @Override
+    public @Nullable Request getLastRequest() {
+        return pending.getLastStarted();
     }
 
     @Override

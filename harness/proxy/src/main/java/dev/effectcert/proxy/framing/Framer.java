@@ -1,6 +1,7 @@
 package dev.effectcert.proxy.framing;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the requests and replies in the traffic of one connection. It must see all data of each direction, in order,
@@ -22,6 +23,11 @@ public interface Framer {
     /** Returns whether the latest server data can be the confirmation of a commit. */
     default boolean mayConfirmCommit() {
         return true;
+    }
+
+    /** Returns the request that started last, whether or not it has ended. */
+    default @Nullable Request getLastRequest() {
+        return null;
     }
 
     default CloseNotice getCloseNotice() {

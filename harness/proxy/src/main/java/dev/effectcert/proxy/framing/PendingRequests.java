@@ -11,6 +11,7 @@ final class PendingRequests {
     private final Deque<Request> requests = new ArrayDeque<>();
     private final RequestListener listener;
     private final @Nullable MessageSplitter splitter;
+    private @Nullable Request lastStarted;
     private boolean isClosed;
 
     PendingRequests(RequestListener listener, @Nullable MessageSplitter splitter) {
@@ -22,12 +23,18 @@ final class PendingRequests {
         FramingException.require(requests.size() < MAX_COUNT, "too many unanswered requests");
         if (!isClosed) {
             requests.add(request);
+            lastStarted = request;
             listener.onRequestStarted(request);
             if (splitter != null) {
                 splitter.getSegmenter(/* fromClient= */ true).addRequest(request);
             }
         }
         return request;
+    }
+
+    @Nullable
+    Request getLastStarted() {
+        return lastStarted;
     }
 
     @Nullable

@@ -8,4 +8,7 @@ public interface RequestListener {
 
     /** Called once for each started request, when its reply has been read or its connection has ended. */
     default void onRequestEnded(Request request) {}
+
+    /** Called when the connection begins TLS or GSSAPI encryption. */
+    default void onEncrypted() {}
 }

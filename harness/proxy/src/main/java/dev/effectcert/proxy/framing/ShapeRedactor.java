@@ -44,6 +44,11 @@ public final class ShapeRedactor {
             public void onRequestEnded(Request request) {
                 listener.onRequestEnded(request);
             }
+
+            @Override
+            public void onEncrypted() {
+                listener.onEncrypted();
+            }
         };
     }
 

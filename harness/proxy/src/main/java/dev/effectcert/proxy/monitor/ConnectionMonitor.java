@@ -94,6 +94,11 @@ final class ConnectionMonitor implements ConnectionObserver {
     }
 
     @Override
+    public void onEncrypted() {
+        host.recordEncryption(target.toNodeId());
+    }
+
+    @Override
     public void onEnded(ConnectionEnd end) {
         if (kind.isIncoming()) {
             return;

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.proxy.ConnectionObserver;
@@ -12,7 +13,9 @@ import dev.effectcert.proxy.LinkObserver;
 import dev.effectcert.proxy.LinkTarget;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Records what the links of one incarnation show: its waits, the workflows that it can have claimed, and the ends of
@@ -30,6 +33,9 @@ public final class LinkMonitor implements LinkObserver {
 
     /** One entry for each connection. Confined to the event loop. */
     private final List<Link> unreplacedResets = new ArrayList<>();
+
+    /** Confined to the event loop. */
+    private final Set<NodeId> encryptedTargets = new HashSet<>();
 
     private volatile boolean isStopped;
 
@@ -105,6 +111,12 @@ public final class LinkMonitor implements LinkObserver {
             unreplacedResets.add(new Link(kind, end.target()));
         }
         recorder.recordEvent(end);
+    }
+
+    void recordEncryption(NodeId target) {
+        if (encryptedTargets.add(target)) {
+            recorder.recordEvent(new TrafficEncrypted(sender, target));
+        }
     }
 
     boolean hasConnectionOwnership() {

@@ -36,7 +36,7 @@ class RecordedTrafficTest extends FramerFixture {
         "ioredis-resp3, true",
         "amqplib, true",
         "grpc-js, false",
-        "ws, false"
+        "ws, true"
     })
     void shouldFindTheWaitsAndMessagesOfARealDriver(String driver, boolean isCloseAnnounced) throws IOException {
         List<String> lines = readLines(driver + ".traffic");

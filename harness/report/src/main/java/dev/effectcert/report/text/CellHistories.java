@@ -17,9 +17,7 @@ import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
-import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosedByHost;
-import dev.effectcert.evidence.event.RetiredEvent.IdleConnectionLost;
-import dev.effectcert.evidence.event.RetiredEvent.LostConnectionDiscarded;
+import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
@@ -146,9 +144,8 @@ public final class CellHistories {
     /** Every long poll is a delay, so a delay is shown only if it is cited. */
     private static boolean isContext(Event event) {
         return switch (event) {
-            case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _, ConnectionClosedByHost _ ->
-                false;
-            case IdleConnectionLost _, LostConnectionDiscarded _ -> false;
+            case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _ -> false;
+            case ConnectionClosed _ -> true;
             case ConnectionEnded end -> end.initiator() == Initiator.TARGET && end.requestState() != RequestState.IDLE;
             case FaultEvent _, HostEvent _, ExperimentEvent _, AgentStalled _ -> true;
             default -> false;

@@ -3,9 +3,11 @@ package dev.effectcert.report.text;
 import static dev.effectcert.report.text.Formats.formatNanos;
 
 import dev.effectcert.evidence.event.LinkEvent;
+import dev.effectcert.evidence.event.LinkEvent.ClaimRaced;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
+import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.RetiredEvent;
 import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosedByHost;
@@ -27,6 +29,18 @@ final class LinkDescriber {
                         Kind.DETAIL,
                         "reopened",
                         "replaced a reset connection to " + formatNode(reopening.target()));
+            case TrafficEncrypted encryption ->
+                new EventText(
+                        encryption.sender(),
+                        Kind.DETAIL,
+                        "encrypted",
+                        "encrypted its traffic to " + formatNode(encryption.target()));
+            case ClaimRaced race ->
+                new EventText(
+                        race.sender(),
+                        Kind.DETAIL,
+                        "race",
+                        "a rival claimed during the hold of its message " + Formats.quoteText(race.shape()));
             case MessageHoldStarted hold ->
                 new EventText(
                         hold.sender(),

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Race;
 import dev.effectcert.verdict.Finding;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -61,13 +63,32 @@ final class RaceProvenChecker implements Checker {
 
     @Override
     public void checkRun(Consumer<Finding> findings) {
-        if (countProven() < settings.minimumProven()) {
+        boolean lacksRaces = countProven() < settings.minimumProven();
+        if (lacksRaces || history.plan().isCertifying()) {
+            findEncryption().ifPresent(findings);
+        }
+        if (lacksRaces) {
             // Spare races absorb occasional failures, so the most frequent one is the cause.
             unprovenByReason.values().stream()
                     .max(Comparator.comparingInt(List::size))
                     .ifPresent(unproven -> unproven.forEach(findings));
         }
         requireMinimum(findings);
+    }
+
+    /** Races may be proven on one link while another hides its messages from the experiments. */
+    private Optional<Finding> findEncryption() {
+        return history.log().listEvents(TrafficEncrypted.class).stream()
+                .findFirst()
+                .map(record -> new Finding(
+                        Reason.TRAFFIC_ENCRYPTED,
+                        null,
+                        "Host %s encrypted its traffic to %s."
+                                .formatted(
+                                        record.event().sender().host(),
+                                        Objects.requireNonNullElse(
+                                                record.event().target().service(), "a peer")),
+                        List.of(record.id())));
     }
 
     void requireMinimum(Consumer<Finding> findings) {

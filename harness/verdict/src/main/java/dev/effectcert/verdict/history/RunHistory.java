@@ -2,12 +2,14 @@ package dev.effectcert.verdict.history;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.LinkEvent.ClaimRaced;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.ClaimBounds;
+import dev.effectcert.verdict.facts.ClaimRequests;
 import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFacts;
@@ -17,7 +19,6 @@ import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The result of the first pass over a run's evidence: everything but the records of most steps. */
@@ -45,7 +46,12 @@ public record RunHistory(
         steps.indexSteps();
         RunLog log = new RunLog(streams.getRunRecords());
         Clocks clocks = new Clocks(log.listEvents(ClockMarker.class));
-        ProcessFacts processFacts = new ProcessFacts(plan, log, Set.of());
+        ProcessFacts processFacts = new ProcessFacts(
+                plan,
+                log,
+                ClaimRequests.findShapes(log.listEvents(ClaimRaced.class).stream()
+                        .map(Recorded::event)
+                        .toList()));
         LinkFacts linkFacts = new LinkFacts(plan, log, processFacts);
         return new RunHistory(
                 run,
