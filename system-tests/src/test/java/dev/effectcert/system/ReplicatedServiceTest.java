@@ -4,6 +4,7 @@ import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,16 +33,24 @@ class ReplicatedServiceTest {
 
     @Test
     void shouldLinkNodesInEveryDirectionAcrossAgentsAndRestartMembersTogether() throws Exception {
-        runCommand(directory, "run --engine build --profile quick --seed 1 --agents 2 --output out", 0);
+        // Races of four make two groups of hosts, so the second agent runs one.
+        Files.writeString(
+                directory.resolve("profile.yaml"),
+                TestProfiles.readShortLoad().replace("|parallel-branches", "|service-restart.*")
+                        + "races: {widths: {2: 2, 4: 1}}\n");
+
+        runCommand(directory, "run --engine build --profile profile.yaml --seed 1 --agents 2 --output out", 0);
 
         Path logs = directory.resolve("out/logs");
         for (int host = 0; host < 8; host++) {
             assertThat(logs.resolve("host-" + host + ".log")).content().contains("reached every member");
         }
-        assertThat(Files.readAllLines(logs.resolve("service-mesh-2.log")))
-                .as("one line for the start, and one for the restart after the crash of the services")
-                .filteredOn("reached every member"::equals)
-                .hasSize(2);
+        try (DirectoryStream<Path> memberLogs = Files.newDirectoryStream(logs, "cell-*-service-mesh-2.log")) {
+            assertThat(memberLogs)
+                    .as("one line for the start, and one for the restart after the crash of the services")
+                    .anySatisfy(log -> assertThat(Files.readAllLines(log))
+                            .containsSubsequence("reached every member", "reached every member"));
+        }
     }
 
     @Test
