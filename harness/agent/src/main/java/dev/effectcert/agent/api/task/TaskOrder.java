@@ -1,0 +1,27 @@
+package dev.effectcert.agent.api.task;
+
+import java.util.List;
+
+/**
+ * The whole desired state of one member of a task, so that a lost or repeated order does no harm.
+ *
+ * @param items grows while the task takes work
+ * @param phaseLimit how many phases of main work the member may have started
+ * @param skipsWork whether the run is cancelled
+ */
+public record TaskOrder(
+        TaskId id,
+        List<TaskMember> members,
+        int memberIndex,
+        List<WorkItem> items,
+        int phaseLimit,
+        boolean skipsWork,
+        Goal goal) {
+    public enum Goal {
+        WORK,
+        /** No item follows, and the quiet window begins. Aborts a prepared seal. */
+        DRAIN,
+        PREPARE,
+        SEAL
+    }
+}

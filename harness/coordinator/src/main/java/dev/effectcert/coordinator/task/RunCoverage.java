@@ -1,0 +1,80 @@
+package dev.effectcert.coordinator.task;
+
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.verdict.Outcome;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * What remains of a run, and its outcome so far. A pure function of the stored records, so every coordinator derives the same.
+ *
+ * @param queuedItems those that need another attempt, in the order of the plan
+ * @param outcome final once no item is queued and every task is judged
+ */
+record RunCoverage(List<WorkItem> queuedItems, Outcome outcome) {
+    static final int MAX_ATTEMPT_COUNT = 6;
+    private static final int MIN_PROCESS_FAILURE_COUNT = 2;
+
+    private static final class ItemTally {
+        int attemptCount;
+        int processFailureCount;
+        boolean isPending;
+        boolean isCovered;
+    }
+
+    static RunCoverage computeCoverage(ScheduledRun run, Collection<TaskRecord> tasks) {
+        Map<WorkItem, ItemTally> tallies = new LinkedHashMap<>();
+        Consumer<WorkItem> planner = item -> tallies.putIfAbsent(item, new ItemTally());
+        run.items().forEach(planner);
+        Set<Outcome> outcomes = EnumSet.of(run.isCancelled() ? Outcome.RUNNER_BLOCKED : Outcome.PASS);
+        for (TaskRecord task : tasks) {
+            for (TaskRecord.Attempt attempt : task.attempts()) {
+                // The report that planned the item may not have been stored before a takeover.
+                ItemTally tally = tallies.computeIfAbsent(attempt.item(), _ -> new ItemTally());
+                outcomes.add(addAttempt(tally, attempt, task.hasCompleteSeal()));
+                if (attempt.report() != null) {
+                    attempt.report().followUps().forEach(planner);
+                }
+            }
+        }
+        List<WorkItem> queuedItems = new ArrayList<>();
+        tallies.forEach((item, tally) -> {
+            if (!tally.isCovered) {
+                outcomes.add(Outcome.RUNNER_BLOCKED);
+                if (!run.isCancelled() && !tally.isPending && tally.attemptCount < MAX_ATTEMPT_COUNT) {
+                    queuedItems.add(item);
+                }
+            }
+        });
+        // The constants are in order of precedence.
+        return new RunCoverage(queuedItems, Collections.min(outcomes));
+    }
+
+    /** Returns the best outcome that {@code attempt} allows. A finding counts from any task, but only a sealed one covers. */
+    private static Outcome addAttempt(ItemTally tally, TaskRecord.Attempt attempt, boolean isSealed) {
+        tally.attemptCount++;
+        WorkResult result = attempt.result();
+        if (result == null) {
+            tally.isPending |= attempt.report() == null || !attempt.report().needsRetry();
+            return Outcome.PASS;
+        }
+        if (result == WorkResult.PROCESS_FAILED
+                && isSealed
+                && ++tally.processFailureCount >= MIN_PROCESS_FAILURE_COUNT) {
+            result = WorkResult.BLOCKED;
+        }
+        tally.isCovered |= isSealed && result != WorkResult.INCONCLUSIVE && result != WorkResult.PROCESS_FAILED;
+        return switch (result) {
+            case VIOLATED -> Outcome.FAIL;
+            case BLOCKED -> Outcome.BLOCKED;
+            case PASSED, PROCESS_FAILED, INCONCLUSIVE -> Outcome.PASS;
+        };
+    }
+}

@@ -1,0 +1,128 @@
+package dev.effectcert.coordinator.task;
+
+import dev.effectcert.agent.api.task.TaskOrder;
+import dev.effectcert.agent.api.task.TaskStatus;
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkReport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Takes one leased task to its seal. It holds only what a successor can learn again from the members. Confined to one thread.
+ *
+ * <p>The seal has two phases. Once all members are quiet, each is asked to hold its requests. If none has seen anything since
+ * its report, the whole deployment was observed for a window after its last activity, and the stored decision commits them all.
+ */
+final class TaskDriver {
+    private final Map<Integer, TaskStatus> statuses = new HashMap<>();
+    /** The statuses with which the current round of preparation began, or empty outside a round. */
+    private Map<Integer, TaskStatus> quietStatuses = Map.of();
+    /** A reply to an earlier request describes an earlier round. */
+    private long minSequence;
+
+    private final Map<Integer, Long> progressMarks = new HashMap<>();
+    private long lastProgressNs;
+
+    TaskDriver(long nowNs) {
+        lastProgressNs = nowNs;
+    }
+
+    void acceptStatus(int memberIndex, TaskStatus status, long sequence, long nowNs) {
+        if (sequence >= minSequence) {
+            statuses.put(memberIndex, status);
+        }
+        long mark =
+                status.activityCount() + status.phaseCount() + status.reports().size();
+        if (!Objects.equals(progressMarks.put(memberIndex, mark), mark)) {
+            lastProgressNs = nowNs;
+        }
+    }
+
+    /** Returns the next record of {@code task}, for the orders that will carry {@code sequence}. */
+    TaskRecord advanceTask(TaskRecord task, long sequence, long nowNs, Duration stallTimeout) {
+        if (task.state() == TaskRecord.State.WORKING && !task.hasRunningItem()) {
+            // It waits for the scheduler.
+            lastProgressNs = nowNs;
+        }
+        if (nowNs - lastProgressNs > stallTimeout.toNanos()
+                || statuses.values().stream().anyMatch(status -> status.stage() == TaskStatus.Stage.FAILED)) {
+            return task.withState(TaskRecord.State.FENCING);
+        }
+        return switch (task.state()) {
+            case WORKING -> collectReport(task);
+            case DRAINING -> advanceSeal(task, sequence);
+            case SEALING -> areAllIn(task, TaskStatus.Stage.SEALED) ? task.withState(TaskRecord.State.FENCING) : task;
+            case FENCING, FENCED, JUDGED -> throw new IllegalArgumentException(task.id() + " holds no lease");
+        };
+    }
+
+    TaskOrder createOrder(TaskRecord task, int memberIndex, boolean skipsWork) {
+        int finishedPhaseCount = statuses.size() < task.members().size()
+                ? 0
+                : statuses.values().stream()
+                        .mapToInt(TaskStatus::phaseCount)
+                        .min()
+                        .orElseThrow();
+        TaskOrder.Goal goal = switch (task.state()) {
+            case WORKING -> TaskOrder.Goal.WORK;
+            case DRAINING -> quietStatuses.isEmpty() ? TaskOrder.Goal.DRAIN : TaskOrder.Goal.PREPARE;
+            case SEALING -> TaskOrder.Goal.SEAL;
+            case FENCING, FENCED, JUDGED -> throw new IllegalArgumentException(task.id() + " holds no lease");
+        };
+        List<WorkItem> items =
+                task.attempts().stream().map(TaskRecord.Attempt::item).toList();
+        return new TaskOrder(task.id(), task.members(), memberIndex, items, finishedPhaseCount + 1, skipsWork, goal);
+    }
+
+    private TaskRecord collectReport(TaskRecord task) {
+        int index = task.attempts().size() - 1;
+        if (!task.hasRunningItem() || !areAll(task, status -> status.reports().size() > index)) {
+            return task;
+        }
+        List<WorkReport> reports = new TreeMap<>(statuses)
+                .values().stream().map(status -> status.reports().get(index)).toList();
+        WorkReport merged = new WorkReport(
+                reports.stream().anyMatch(WorkReport::needsRetry),
+                task.hasMainWork() || reports.stream().anyMatch(WorkReport::endsTask),
+                reports.stream().flatMap(report -> report.followUps().stream()).toList());
+        return task.withReport(merged).withState(merged.endsTask() ? TaskRecord.State.DRAINING : task.state());
+    }
+
+    private TaskRecord advanceSeal(TaskRecord task, long sequence) {
+        if (quietStatuses.isEmpty()) {
+            if (areAllIn(task, TaskStatus.Stage.QUIET)) {
+                startRound(Map.copyOf(statuses), sequence);
+            }
+        } else if (statuses.entrySet().stream().anyMatch(entry -> hasNewActivity(entry.getKey(), entry.getValue()))) {
+            startRound(Map.of(), sequence);
+        } else if (areAllIn(task, TaskStatus.Stage.PREPARED)) {
+            return task.withState(TaskRecord.State.SEALING);
+        }
+        return task;
+    }
+
+    private boolean hasNewActivity(int memberIndex, TaskStatus status) {
+        return status.activityCount()
+                != Objects.requireNonNull(quietStatuses.get(memberIndex)).activityCount();
+    }
+
+    private void startRound(Map<Integer, TaskStatus> newQuietStatuses, long sequence) {
+        quietStatuses = newQuietStatuses;
+        minSequence = sequence;
+        statuses.clear();
+    }
+
+    private boolean areAllIn(TaskRecord task, TaskStatus.Stage stage) {
+        return areAll(task, status -> status.stage() == stage);
+    }
+
+    private boolean areAll(TaskRecord task, Predicate<TaskStatus> condition) {
+        return statuses.size() == task.members().size()
+                && statuses.values().stream().allMatch(condition);
+    }
+}

@@ -1,0 +1,195 @@
+package dev.effectcert.coordinator.task;
+
+import dev.effectcert.agent.api.task.SyncReply;
+import dev.effectcert.agent.api.task.SyncRequest;
+import dev.effectcert.agent.api.task.TaskId;
+import dev.effectcert.agent.api.task.TaskMember;
+import dev.effectcert.agent.api.task.TaskOrder;
+import dev.effectcert.agent.api.task.TaskStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * One epoch's coordination of all tasks. Each step changes the table, stores the changes, and only then acts on them, so a
+ * successor can start from the registry alone. Confined to the thread of its {@link TaskPorts}.
+ */
+public final class TaskLoop {
+    public static final Duration STEP_INTERVAL = Duration.ofMillis(250);
+    // A longer step shows a pause of this process or of the registry, in which no agent was asked anything.
+    private static final long MAX_COUNTED_STEP_NS =
+            STEP_INTERVAL.multipliedBy(3).toNanos();
+
+    private final long epoch;
+    private final TaskPorts ports;
+    private final TaskTable table;
+    private final AgentTable agents;
+    private final TaskScheduler scheduler;
+    private final Map<TaskId, TaskDriver> drivers = new HashMap<>();
+    private final Set<TaskId> tasksWithPendingCall = new HashSet<>();
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private CompletableFuture<Boolean> nextCommit = new CompletableFuture<>();
+    private long sequence;
+    private long lastStepNs;
+    /** The time in which this loop has been asking the agents. All of its timeouts use it. */
+    private long activeNs;
+
+    /** An agent loses its tasks once it has not replied for {@code leaseTimeout}. {@code stored} was read under {@code epoch}. */
+    public TaskLoop(long epoch, TaskPorts.Records stored, Duration leaseTimeout, TaskPorts ports) {
+        this.epoch = epoch;
+        this.ports = ports;
+        table = new TaskTable(stored);
+        agents = new AgentTable(leaseTimeout);
+        scheduler = new TaskScheduler(table);
+        lastStepNs = ports.getNanoTime();
+        table.listUnjudgedTasks().forEach(task -> task.members().forEach(member -> addAgent(member.agent())));
+    }
+
+    /** Runs until a write fails, and then fails the returned future. Only a new epoch can learn that write's outcome. */
+    public CompletableFuture<Void> startLoop() {
+        runStep();
+        return termination.copy();
+    }
+
+    /** An agent announces itself repeatedly, so that it joins each epoch, and again after an outage. */
+    public void addAgent(String agent) {
+        agents.addAgent(agent, activeNs);
+    }
+
+    /** Completes once {@code run} is stored. The caller must not submit a run again after its publication. */
+    public CompletableFuture<?> submitRun(ScheduledRun run) {
+        if (table.findRun(run.runId()).isEmpty()) {
+            table.putRun(run);
+        }
+        return nextCommit.copy();
+    }
+
+    /** Completes with true once the cancellation is stored, or with false if the run is unknown or has its outcome. */
+    public CompletableFuture<Boolean> cancelRun(String runId) {
+        Optional<ScheduledRun> run = table.findRun(runId);
+        run.ifPresent(found -> table.putRun(found.withCancellation()));
+        return nextCommit.thenApply(_ -> run.isPresent());
+    }
+
+    private void runStep() {
+        CompletableFuture<Boolean> commit = nextCommit;
+        nextCommit = new CompletableFuture<>();
+        var _ = CompletableFuture.completedFuture(true)
+                .thenCompose(_ -> {
+                    advanceTable();
+                    // Replies can change the table during the write, so the calls are fixed before it.
+                    List<Runnable> calls = listCalls();
+                    return ports.storeRecords(table.takeChanges()).thenRun(() -> calls.forEach(Runnable::run));
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        commit.complete(true);
+                        ports.scheduleStep(STEP_INTERVAL, this::runStep);
+                    } else {
+                        Stream.of(commit, nextCommit, termination)
+                                .forEach(future -> future.completeExceptionally(failure));
+                    }
+                });
+    }
+
+    private void advanceTable() {
+        long nowNs = ports.getNanoTime();
+        activeNs += Math.min(nowNs - lastStepNs, MAX_COUNTED_STEP_NS);
+        lastStepNs = nowNs;
+        sequence++;
+        agents.removeSilentAgents(activeNs);
+        List<TaskId> endedLeases = new ArrayList<>();
+        for (TaskRecord task : table.listUnjudgedTasks()) {
+            if (task.holdsLease()) {
+                TaskRecord next = advanceTask(task);
+                if (!next.holdsLease()) {
+                    endedLeases.add(task.id());
+                } else if (!next.equals(task)) {
+                    table.putTask(next);
+                }
+            }
+        }
+        // A machine is free only once the end of its lease is stored. A successor might otherwise find two leases on
+        // it.
+        scheduler.scheduleItems(agents.listMachines(activeNs));
+        for (TaskId id : endedLeases) {
+            table.putTask(table.getUnjudgedTask(id).withState(TaskRecord.State.FENCING));
+            drivers.remove(id);
+        }
+        table.publishFinishedRuns();
+    }
+
+    private TaskRecord advanceTask(TaskRecord task) {
+        return task.members().stream().anyMatch(agents::isLost)
+                ? task.withState(TaskRecord.State.FENCING)
+                : getDriver(task)
+                        .advanceTask(
+                                task,
+                                sequence,
+                                activeNs,
+                                table.getRun(task.id()).stallTimeout());
+    }
+
+    private TaskDriver getDriver(TaskRecord task) {
+        return drivers.computeIfAbsent(task.id(), _ -> new TaskDriver(activeNs));
+    }
+
+    private List<Runnable> listCalls() {
+        List<Runnable> calls = new ArrayList<>();
+        Map<String, List<TaskOrder>> ordersByAgent = new HashMap<>();
+        for (TaskRecord task : table.listUnjudgedTasks()) {
+            if (task.holdsLease()) {
+                boolean skipsWork = table.getRun(task.id()).isCancelled();
+                for (int index = 0; index < task.members().size(); index++) {
+                    ordersByAgent
+                            .computeIfAbsent(task.members().get(index).agent(), _ -> new ArrayList<>())
+                            .add(getDriver(task).createOrder(task, index, skipsWork));
+                }
+            } else if (tasksWithPendingCall.add(task.id())) {
+                calls.add(() -> closeTask(task));
+            }
+        }
+        for (String agent : agents.listAgents()) {
+            SyncRequest request = new SyncRequest(epoch, sequence, ordersByAgent.getOrDefault(agent, List.of()));
+            calls.add(() -> {
+                var _ = ports.syncAgent(agent, request).thenAccept(reply -> acceptReply(agent, reply));
+            });
+        }
+        return calls;
+    }
+
+    /** The seals are stored before the judge reads them, because a second fence may end a stream elsewhere. */
+    private void closeTask(TaskRecord task) {
+        CompletableFuture<TaskRecord> next = task.state() == TaskRecord.State.FENCING
+                ? ports.fenceStreams(task).thenApply(task::withSeals)
+                : ports.judgeTask(task).thenApply(task::withResults);
+        // The next step repeats a call that has failed.
+        var _ = next.thenAccept(table::putTask).whenComplete((_, _) -> tasksWithPendingCall.remove(task.id()));
+    }
+
+    private void acceptReply(String agent, SyncReply reply) {
+        if (!agents.acceptReply(agent, reply, activeNs)) {
+            return;
+        }
+        TaskMember member = new TaskMember(agent, reply.incarnation());
+        for (TaskStatus status : reply.statuses()) {
+            if (status.stage() == TaskStatus.Stage.FAILED) {
+                agents.recordFailure(agent, activeNs);
+            } else if (status.stage() == TaskStatus.Stage.SEALED) {
+                agents.recordSeal(agent);
+            }
+            TaskDriver driver = drivers.get(status.id());
+            if (driver != null) {
+                int memberIndex = table.getUnjudgedTask(status.id()).members().indexOf(member);
+                driver.acceptStatus(memberIndex, status, reply.sequence(), activeNs);
+            }
+        }
+    }
+}

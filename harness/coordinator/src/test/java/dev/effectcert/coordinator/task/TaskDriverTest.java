@@ -1,0 +1,63 @@
+package dev.effectcert.coordinator.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.agent.api.task.TaskId;
+import dev.effectcert.agent.api.task.TaskMember;
+import dev.effectcert.agent.api.task.TaskOrder;
+import dev.effectcert.agent.api.task.TaskStatus;
+import dev.effectcert.agent.api.task.WorkItem;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TaskDriverTest {
+    private static final TaskId ID = new TaskId("run-1", 0);
+    private static final TaskRecord TASK = new TaskRecord(
+                    ID,
+                    List.of(new TaskMember("a", 1), new TaskMember("b", 1)),
+                    TaskRecord.State.DRAINING,
+                    List.of(),
+                    List.of())
+            .withItem(new WorkItem("main", 2));
+
+    private final TaskDriver driver = new TaskDriver(0);
+
+    /** Such a member may have held its requests since the aborted round, while the other one had activity. */
+    @Test
+    void shouldNotStartARoundFromAReplyThatPrecedesTheLastAbort() {
+        acceptStatus(0, 1, TaskStatus.Stage.QUIET, 5);
+        acceptStatus(1, 1, TaskStatus.Stage.QUIET, 5);
+        assertThat(advanceTask(3)).isEqualTo(TaskOrder.Goal.PREPARE);
+        acceptStatus(1, 3, TaskStatus.Stage.ACTIVE, 6);
+        assertThat(advanceTask(4)).isEqualTo(TaskOrder.Goal.DRAIN);
+
+        acceptStatus(0, 2, TaskStatus.Stage.QUIET, 5);
+        acceptStatus(1, 50, TaskStatus.Stage.QUIET, 6);
+        assertThat(advanceTask(51)).isEqualTo(TaskOrder.Goal.DRAIN);
+
+        acceptStatus(0, 51, TaskStatus.Stage.QUIET, 5);
+        assertThat(advanceTask(52)).isEqualTo(TaskOrder.Goal.PREPARE);
+    }
+
+    @Test
+    void shouldAbortIfAMemberHadActivityAndANewWindowBeforeItPrepared() {
+        acceptStatus(0, 1, TaskStatus.Stage.QUIET, 5);
+        acceptStatus(1, 1, TaskStatus.Stage.QUIET, 5);
+        assertThat(advanceTask(2)).isEqualTo(TaskOrder.Goal.PREPARE);
+
+        acceptStatus(0, 2, TaskStatus.Stage.PREPARED, 5);
+        acceptStatus(1, 50, TaskStatus.Stage.PREPARED, 6);
+
+        assertThat(advanceTask(51)).isEqualTo(TaskOrder.Goal.DRAIN);
+    }
+
+    private void acceptStatus(int memberIndex, long sequence, TaskStatus.Stage stage, long activityCount) {
+        driver.acceptStatus(memberIndex, new TaskStatus(ID, stage, 0, activityCount, List.of()), sequence, 0);
+    }
+
+    private TaskOrder.Goal advanceTask(long sequence) {
+        return driver.createOrder(driver.advanceTask(TASK, sequence, 0, Duration.ofMinutes(1)), 0, false)
+                .goal();
+    }
+}

@@ -1,0 +1,107 @@
+package dev.effectcert.coordinator.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.agent.api.task.AgentCapacity;
+import dev.effectcert.agent.api.task.SyncReply;
+import dev.effectcert.agent.api.task.SyncRequest;
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.evidence.StreamSeal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Any subset of one step's records may be stored, so none may depend on another. */
+class TaskLoopTest {
+    private static final ScheduledRun RUN = new ScheduledRun(
+            "run-1", "red", Instant.EPOCH, List.of(new WorkItem("main", 1)), Duration.ofSeconds(1), false, null);
+
+    private final List<TaskPorts.Records> writes = new ArrayList<>();
+    private final TaskLoop loop =
+            new TaskLoop(1, new TaskPorts.Records(List.of(), List.of()), Duration.ofHours(1), new OneAgentPorts());
+    private Runnable nextStep;
+    private long nowNs;
+
+    @Test
+    void shouldStoreARunBeforeItsFirstTask() {
+        startLoop();
+
+        var _ = loop.submitRun(RUN);
+        runSteps();
+
+        assertThat(writes).extracting(TaskPorts.Records::runs).containsExactly(List.of(RUN), List.of());
+        assertThat(listWrittenStates()).containsExactly(List.of(), List.of(TaskRecord.State.WORKING));
+    }
+
+    @Test
+    void shouldStoreTheEndOfALeaseBeforeItReusesTheMachine() {
+        startLoop();
+        var _ = loop.submitRun(RUN);
+        var _ = loop.submitRun(
+                new ScheduledRun("run-2", "red", Instant.MAX, RUN.items(), RUN.stallTimeout(), false, null));
+        runSteps();
+        writes.clear();
+
+        // The first run's task makes no progress.
+        runSteps();
+
+        assertThat(listWrittenStates())
+                .startsWith(List.of(TaskRecord.State.FENCING), List.of(TaskRecord.State.WORKING));
+    }
+
+    private void startLoop() {
+        loop.addAgent("agent-0");
+        var _ = loop.startLoop();
+    }
+
+    private void runSteps() {
+        IntStream.range(0, 4).forEach(_ -> nextStep.run());
+    }
+
+    private List<List<TaskRecord.State>> listWrittenStates() {
+        return writes.stream()
+                .map(write -> write.tasks().stream().map(TaskRecord::state).toList())
+                .toList();
+    }
+
+    private final class OneAgentPorts implements TaskPorts {
+        @Override
+        public long getNanoTime() {
+            return nowNs;
+        }
+
+        @Override
+        public void scheduleStep(Duration delay, Runnable step) {
+            nowNs += delay.toNanos();
+            nextStep = step;
+        }
+
+        @Override
+        public CompletableFuture<?> storeRecords(Records records) {
+            if (!records.runs().isEmpty() || !records.tasks().isEmpty()) {
+                writes.add(records);
+            }
+            return CompletableFuture.completedFuture(true);
+        }
+
+        @Override
+        public CompletableFuture<SyncReply> syncAgent(String agent, SyncRequest request) {
+            return CompletableFuture.completedFuture(
+                    new SyncReply(request.sequence(), 1, new AgentCapacity(1, 4), List.of()));
+        }
+
+        @Override
+        public CompletableFuture<List<StreamSeal>> fenceStreams(TaskRecord task) {
+            return new CompletableFuture<>();
+        }
+
+        @Override
+        public CompletableFuture<List<WorkResult>> judgeTask(TaskRecord task) {
+            return new CompletableFuture<>();
+        }
+    }
+}

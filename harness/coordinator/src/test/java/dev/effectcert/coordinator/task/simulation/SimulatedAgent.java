@@ -1,0 +1,48 @@
+package dev.effectcert.coordinator.task.simulation;
+
+import dev.effectcert.agent.api.task.AgentCapacity;
+import dev.effectcert.agent.task.TaskRunner;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A machine that runs the production {@link TaskRunner}. */
+final class SimulatedAgent {
+    static final AgentCapacity CAPACITY = new AgentCapacity(2, 6);
+
+    final List<SimulatedDeployment> deployments = new ArrayList<>();
+    World.Node process;
+    TaskRunner runner;
+    boolean hasBrokenDisk;
+    boolean isLeaving;
+    private final Simulation simulation;
+    private long incarnation;
+
+    SimulatedAgent(Simulation simulation, String name) {
+        this.simulation = simulation;
+        startProcess(name);
+    }
+
+    void killProcess() {
+        process.isAlive = false;
+        deployments.clear();
+    }
+
+    void startProcess(String name) {
+        process = simulation.world.new Node(name);
+        incarnation += simulation.world.mutation == Mutation.INCARNATION_REUSED ? 0 : 1;
+        runner = new TaskRunner(incarnation, () -> isLeaving ? new AgentCapacity(0, 0) : CAPACITY, order -> {
+            SimulatedDeployment deployment = new SimulatedDeployment(simulation, this, order);
+            deployments.add(deployment);
+            return deployment;
+        });
+        process.scheduleAction(0, this::announceAgent);
+    }
+
+    private void announceAgent() {
+        for (SimulatedCoordinator coordinator : simulation.coordinators) {
+            String name = process.name;
+            simulation.world.sendMessage(process, coordinator.process, () -> coordinator.addAgent(name));
+        }
+        process.scheduleAction(2 * World.SECOND_NS, this::announceAgent);
+    }
+}
