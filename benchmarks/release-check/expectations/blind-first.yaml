@@ -1,0 +1,42 @@
+# The expected outcomes are model-labelled.
+engines:
+  - {engine: ../blind/first/asynchronous-commit.yaml, outcome: fail, experiment: experiments/resubmission-after-service-crash.json}
+  - {engine: ../blind/first/checkpoint-only-renewal.yaml, outcome: fail, scenarios: [slow-step]}
+  - {engine: ../blind/first/completed-job-rescue.yaml, outcome: fail, experiment: experiments/crash-at-step-13.json}
+  - {engine: ../blind/first/concurrent-commit-and-send.yaml, outcome: fail, scenarios: [pause/after-claim]}
+  - {engine: ../blind/first/correct-cancel-on-lease-loss.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-declared-step-timeout.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-early-successor.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-hedged-delivery.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-late-resend.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-no-takeover.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-rerun-after-refusal.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-shutdown-handover.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-stable-delivery-id.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/correct-start-marker.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/first/deferred-ack.yaml, outcome: fail, experiment: experiments/crash-after-completion.json}
+  - {engine: ../blind/first/delivery-id-per-timeout.yaml, outcome: fail, scenarios: [withheld-ack/effect-stored]}
+  - {engine: ../blind/first/drain-without-extension.yaml, outcome: fail, scenarios: [stop/after-claim]}
+  - {engine: ../blind/first/expiring-deduplication.yaml, outcome: fail, profile: profiles/faults-at-gates.yaml}
+  - {engine: ../blind/first/fan-in-race.yaml, outcome: fail, profile: profiles/branch-messages.yaml}
+  - {engine: ../blind/first/heartbeat-starvation.yaml, outcome: fail, experiment: experiments/saturated-host.json}
+  - {engine: ../blind/first/ignored-checkpoint-rejection.yaml, outcome: fail, scenarios: [pause/after-claim]}
+  - {engine: ../blind/first/lexicographic-recovery.yaml, outcome: fail, experiment: experiments/crash-at-step-13.json}
+  - {engine: ../blind/first/non-atomic-claim.yaml, outcome: fail, profile: ../../engines/variants/selftest/profiles/short-load.yaml}
+  - {engine: ../blind/first/non-idempotent-publish.yaml, outcome: fail, experiment: experiments/retried-publish.json}
+  - {engine: ../blind/first/periodic-checkpoint.yaml, outcome: fail, experiment: experiments/crash-at-step-13.json}
+  - {engine: ../blind/first/process-scoped-token.yaml, outcome: fail, profile: ../../engines/variants/selftest/profiles/short-load.yaml}
+  - {engine: ../blind/first/receipt-scoped-deduplication.yaml, outcome: fail, scenarios: [pause/after-claim]}
+  - {engine: ../blind/first/release-before-drain.yaml, outcome: fail, scenarios: [stop/after-claim]}
+  - {engine: ../blind/first/renewal-loop-exit.yaml, outcome: fail, experiment: experiments/slow-steps-after-dropped-requests.json}
+  - {engine: ../blind/first/retry-and-requeue.yaml, outcome: fail, experiment: experiments/refusal.json}
+  - {engine: ../blind/first/shutdown-clears-marker.yaml, outcome: fail, scenarios: [stop/effect-stored]}
+  - {engine: ../blind/first/stale-rescuer-snapshot.yaml, outcome: fail, profile: profiles/delayed-recovery.yaml}
+  - {engine: ../blind/first/takeover-clears-outbox.yaml, outcome: fail, scenarios: [crash/effect-stored]}
+  - {engine: ../blind/first/truncated-extension-batch.yaml, outcome: fail, experiment: experiments/saturated-host.json}
+  - {engine: ../blind/first/uncancelled-timeout.yaml, outcome: fail, scenarios: [slow-step]}
+  - {engine: ../blind/first/unextended-prefetch.yaml, outcome: fail, experiment: experiments/saturated-host.json}
+  - {engine: ../blind/first/unfenced-checkpoint.yaml, outcome: fail, scenarios: [pause/after-claim]}
+  - {engine: ../blind/first/unfenced-unlock.yaml, outcome: fail, experiment: experiments/slow-successor.json}
+  - {engine: ../blind/first/unscoped-startup-recovery.yaml, outcome: fail, scenarios: [rival-restart]}
+  - {engine: ../blind/first/update-only-heartbeat.yaml, outcome: fail, experiment: experiments/slow-steps-after-partition.json}

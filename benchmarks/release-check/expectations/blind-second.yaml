@@ -1,0 +1,45 @@
+# The expected outcomes are model-labelled.
+engines:
+  - {engine: ../blind/second/age-based-rescue.yaml, outcome: fail, scenarios: [slow-step]}
+  - {engine: ../blind/second/base-outbox.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/base-queue.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/base-replay.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/connection-reset-rerun.yaml, outcome: fail, experiment: experiments/dropped-ack.json}
+  # correct-at-most-once is left out: its manifest omits takeoverTimeout, so it is blocked.
+  - {engine: ../blind/second/correct-body-retry.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/correct-crash-only.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/correct-deferred-completion.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/correct-derived-delivery-id.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/correct-first-commit-wins.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/correct-hedged-delivery.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/correct-late-resend.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/correct-self-fencing.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/correct-step-handoff.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored, withheld-ack/effect-stored, stop/after-claim]}
+  - {engine: ../blind/second/drain-without-renewal.yaml, outcome: fail, scenarios: [stop/after-claim]}
+  - {engine: ../blind/second/expiring-start-deduplication.yaml, outcome: fail, profile: profiles/faults-at-gates.yaml}
+  - {engine: ../blind/second/fail-open-claim.yaml, outcome: fail, experiment: experiments/dispatch-during-outage.json}
+  - {engine: ../blind/second/hedged-step-body.yaml, outcome: fail, scenarios: [withheld-ack/effect-stored]}
+  # host-clock-leases is left out: version 0.4.0 passes it.
+  - {engine: ../blind/second/ignored-checkpoint-conflict.yaml, outcome: fail, scenarios: [pause/after-claim]}
+  - {engine: ../blind/second/join-per-edge.yaml, outcome: fail, scenarios: [parallel-branches]}
+  - {engine: ../blind/second/outbox-upsert.yaml, outcome: fail, scenarios: [pause/after-claim]}
+  - {engine: ../blind/second/process-scoped-owner.yaml, outcome: fail, profile: ../../engines/variants/selftest/profiles/short-load.yaml}
+  - {engine: ../blind/second/recovery-ignores-attempt-limit.yaml, outcome: fail, scenarios: [crash/effect-stored]}
+  - {engine: ../blind/second/renewal-thread-exit.yaml, outcome: fail, experiment: experiments/slow-steps-after-dropped-requests.json}
+  - {engine: ../blind/second/resend-changes-delivery-id.yaml, outcome: fail, scenarios: [crash/effect-stored]}
+  - {engine: ../blind/second/resume-off-by-one.yaml, outcome: fail, experiment: experiments/crash-at-step-13.json}
+  - {engine: ../blind/second/retry-clears-checkpoint.yaml, outcome: fail, experiment: experiments/exhausted-retries.json}
+  - {engine: ../blind/second/sibling-cancels-renewal.yaml, outcome: fail, scenarios: [parallel-branches]}
+  - {engine: ../blind/second/stale-failure-report.yaml, outcome: fail, experiment: experiments/refusal-beside-successor.json}
+  - {engine: ../blind/second/stale-rescue-snapshot.yaml, outcome: fail, profile: profiles/delayed-recovery.yaml}
+  - {engine: ../blind/second/stale-workflow-cache.yaml, outcome: fail, experiment: experiments/return-to-owner.json}
+  - {engine: ../blind/second/start-resumes-running-workflow.yaml, outcome: fail, scenarios: [repeated-submission]}
+  - {engine: ../blind/second/startup-requeue.yaml, outcome: fail, scenarios: [rival-restart]}
+  - {engine: ../blind/second/takeover-keeps-worker.yaml, outcome: fail, experiment: experiments/slow-successor.json}
+  - {engine: ../blind/second/truncated-renewal-batch.yaml, outcome: fail, experiment: experiments/saturated-host.json}
+  - {engine: ../blind/second/two-retry-layers.yaml, outcome: fail, experiment: experiments/refusal.json}
+  - {engine: ../blind/second/unchecked-local-recovery.yaml, outcome: fail, scenarios: [crash/after-claim]}
+  - {engine: ../blind/second/unfenced-unlock.yaml, outcome: fail, experiment: experiments/slow-successor.json}
+  - {engine: ../blind/second/unpaginated-history.yaml, outcome: fail, experiment: experiments/crash-at-step-103.json}
+  - {engine: ../blind/second/unrenewed-prefetch.yaml, outcome: fail, experiment: experiments/saturated-host.json}
+  - {engine: ../blind/second/write-behind-completion.yaml, outcome: fail, scenarios: [resubmission-after-restart]}

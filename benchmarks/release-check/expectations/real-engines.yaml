@@ -1,0 +1,21 @@
+# The configurations and releases of docs/real-engines.md. The script build creates those in target/release-pairs.
+engines:
+  - {engine: ../../engines/dbos/shared-executor-id.yaml, outcome: fail, scenarios: [rival-restart]}
+  - {engine: ../../engines/bullmq/skip-lock-renewal.yaml, outcome: fail, scenarios: [slow-step]}
+  - {engine: ../../engines/bullmq/engine.yaml, outcome: fail, profile: profiles/retried-schedule.yaml}
+  - {engine: ../../engines/quartz/default-locking.yaml, outcome: fail, profile: ../../engines/variants/selftest/profiles/short-load.yaml}
+  - {engine: ../../engines/db-scheduler/prefetch.yaml, outcome: fail, experiment: experiments/occupied-workers.json}
+  - {engine: ../../engines/db-scheduler/default-polling.yaml, outcome: fail, profile: profiles/delayed-messages.yaml}
+  - {engine: ../../target/release-pairs/bullmq-4.12.7/engine.yaml, outcome: fail, scenarios: [stop/after-claim]}
+  - {engine: ../../target/release-pairs/bullmq-4.18.3/engine.yaml, outcome: fail, profile: profiles/delayed-messages.yaml}
+  - {engine: ../../target/release-pairs/bullmq-6.7.16/engine.yaml, outcome: fail, experiment: experiments/owner-succeeds-itself.json}
+  - {engine: ../../target/release-pairs/db-scheduler-11.7/engine.yaml, outcome: fail, scenarios: [stop/after-claim]}
+  - {engine: ../../target/release-pairs/pg-boss-12.34.0/engine.yaml, outcome: fail, experiment: experiments/slow-successor.json}
+  - {engine: ../../target/release-pairs/bullmq-5.0.0/engine.yaml, outcome: pass, scenarios: [stop/after-claim, pause/after-claim]}
+  - {engine: ../../target/release-pairs/bullmq-6.9.14/engine.yaml, outcome: pass, experiment: experiments/owner-succeeds-itself.json}
+  - {engine: ../../target/release-pairs/db-scheduler-12.0.0/engine.yaml, outcome: pass, scenarios: [stop/after-claim, pause/after-claim]}
+  - {engine: ../../engines/pg-boss/engine.yaml, outcome: pass, experiment: experiments/slow-successor.json}
+  - {engine: ../../engines/db-scheduler/engine.yaml, outcome: pass, experiment: experiments/occupied-workers.json}
+  - {engine: ../../engines/dbos/engine.yaml, outcome: pass, scenarios: [rival-restart, pause/after-claim]}
+  - {engine: ../../engines/quartz/engine.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored]}
+  - {engine: ../../engines/temporal/engine.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored]}
