@@ -32,7 +32,8 @@ class CertificationTest {
         assertThat(first.outcome()).isEqualTo(Outcome.PASS);
         assertThat(first.certifying()).isFalse();
         assertThat(first.counts().effects())
-                .isEqualTo(Profiles.load(Profiles.QUICK).steps());
+                .isEqualTo(first.counts().steps())
+                .isGreaterThan(Profiles.load(Profiles.QUICK).steps());
         assertThat(run.outputDirectory().toFile().list())
                 .contains("verdict.json", "report.html", "junit.xml", "evidence", "logs")
                 .doesNotContain("lab");

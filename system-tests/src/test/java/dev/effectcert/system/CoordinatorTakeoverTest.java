@@ -53,7 +53,8 @@ class CoordinatorTakeoverTest {
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
             assertThat(reports).extracting(RunProgress::outcome).containsExactly(Outcome.PASS);
             assertThat(verdict.counts().effects())
-                    .isEqualTo(run.description().profile().steps());
+                    .isEqualTo(verdict.counts().steps())
+                    .isGreaterThan(run.description().profile().steps());
             assertThatThrownBy(deposed::executeRun).isInstanceOf(StaleEpochException.class);
             assertThat(lab.takeOverRun(run, output, _ -> {}).executeRun().verdict())
                     .isEqualTo(verdict);

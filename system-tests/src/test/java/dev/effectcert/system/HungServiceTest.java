@@ -32,6 +32,7 @@ class HungServiceTest {
 
             def run_step_body(step, logical_id):
                 if not step["gated"]: last_step[:] = step, logical_id
+                if HUNG_SERVICE == "broker": call_store("publish", "EFFECTCERT_SERVICE_BROKER_PORT")
                 return run_original_body(step, logical_id)
 
             def run_defect():
@@ -48,7 +49,7 @@ class HungServiceTest {
                     open(TRIGGER_FILE + "-resumed", "w").close()
 
             if os.environ["EFFECTCERT_HOST_COUNT"] == "3": start_thread(run_defect)
-            if sys.argv[1] == "broker": serve_json(None)
+            if sys.argv[1] == "broker": serve_json(lambda path, body: (200, {}))
 
             if __name__""";
 
@@ -58,8 +59,8 @@ class HungServiceTest {
     private Path directory;
 
     /**
-     * The store holds a lock. The broker is frozen and gets no request, so only the connection probe shows that. A hang of
-     * 22 s outlasts a second window, and one of 8 s ends within the first.
+     * The store holds a lock. The broker is frozen, and only a step's body calls it. A hang of 22 s delays the closing
+     * workflow, and one of 8 s ends within the window.
      */
     @ParameterizedTest
     @CsvSource({"store, 8", "store, 22", "broker, 22"})
@@ -78,8 +79,10 @@ class HungServiceTest {
                                                 .formatted(triggerFile, hungService, hangSeconds)
                                         + DEFECT));
 
+        Files.writeString(directory.resolve("profile.yaml"), TestProfiles.readShortLoad());
+
         try (CommandProcess run = CommandProcess.startCommand(
-                directory, "run --engine build/engine.yaml --profile quick --seed 1 --output out")) {
+                directory, "run --engine build/engine.yaml --profile profile.yaml --seed 1 --output out")) {
             run.awaitStage("quiet");
             Files.createFile(triggerFile);
             run.assertExitCode(1);

@@ -78,16 +78,13 @@ final class PhaseQueue {
             context.recordEvent(previousPoll);
         }
         Duration quiet = gateway.getAccruedQuiet();
-        Duration remainingLiveTime = drainDeadlinePassed ? Duration.ZERO : runner.getRemainingLiveTime();
-        boolean isWindowFull = quiet.compareTo(context.plan().getQuietWindow()) >= 0;
-        isQuietExtended |= isWindowFull
-                && remainingLiveTime.compareTo(
-                                context.plan().getProfile().windows().canaryLapse())
-                        > 0;
+        isQuietExtended |= quiet.compareTo(context.plan().getQuietWindow()) >= 0;
         boolean isDone = phase != null
                 && phaseTask.isDone()
                 && !phaseTask.isCancelled()
-                && (phase != Phase.QUIET || (isWindowFull && remainingLiveTime.isZero()) || gateway.isSealPrepared());
+                && (phase != Phase.QUIET
+                        || quiet.compareTo(context.plan().getTotalQuiet()) >= 0
+                        || gateway.isSealPrepared());
         long nowNs = gateway.getRecorder().getTimeNs();
         return new Progress(
                 phase,
@@ -97,7 +94,6 @@ final class PhaseQueue {
                 runner.getCounts(),
                 quiet,
                 gateway.isQuietDelayed(),
-                remainingLiveTime,
                 isQuietExtended,
                 Duration.ofMillis(gateway.getCounters().storageDelayMs()),
                 failure);

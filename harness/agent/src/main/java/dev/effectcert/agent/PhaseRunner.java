@@ -16,7 +16,6 @@ import dev.effectcert.experiment.race.Races;
 import dev.effectcert.experiment.run.BypassMonitor;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
-import dev.effectcert.experiment.run.LivenessMonitor;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentProgress;
 import dev.effectcert.experiment.workflow.ProgressMonitor;
@@ -27,7 +26,6 @@ import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.task.Waits;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +45,7 @@ final class PhaseRunner {
     private final Races races;
 
     private final LoadRunner load;
+    private final ClosingRunner closing;
     private final BypassMonitor bypassMonitor;
     private volatile Optional<String> proxyBypass = Optional.empty();
     private final Experiments experiments;
@@ -81,6 +80,7 @@ final class PhaseRunner {
                 new FaultInjector(context, deployment, faultLog));
 
         load = new LoadRunner(components);
+        closing = new ClosingRunner(context, workflows, progress, experiments);
         hooks.bindComponents(components);
     }
 
@@ -111,33 +111,15 @@ final class PhaseRunner {
                 bypassMonitor.stopMonitoring();
             }
             case HEALING -> {
+                closing.stopRunner();
                 load.awaitFaultsHealed();
                 faultLog.skipRemainingFaults();
                 workflows.finishWorkflows();
                 experiments.finishExperiments();
-                streamLivenessMonitors()
-                        .map(monitor -> monitor.startFinalCalibration(context.plan()))
-                        .toList()
-                        .forEach(Waits::awaitResult);
             }
             // The gateway measures quiet from the record of this phase's start.
-            case QUIET ->
-                streamLivenessMonitors()
-                        .forEach(
-                                monitor -> monitor.startMonitoring(context.plan(), context.gateway()::getAccruedQuiet));
+            case QUIET -> closing.startRunner();
         }
-    }
-
-    /** Returns how much longer some deployment must show that it can work. */
-    Duration getRemainingLiveTime() {
-        return streamLivenessMonitors()
-                .map(LivenessMonitor::getRemainingTime)
-                .max(Duration::compareTo)
-                .orElseThrow();
-    }
-
-    private Stream<LivenessMonitor> streamLivenessMonitors() {
-        return Stream.concat(Stream.of(deployment.getLivenessMonitor()), experiments.listLivenessMonitors().stream());
     }
 
     /** Idempotent. */
@@ -205,7 +187,6 @@ final class PhaseRunner {
                         context.listOwnWorkflows(PlannedWorkflow.Purpose.CONTROL),
                         workflow -> workflows.runWorkflow(workflow.index()));
         Waits.awaitResult(controlRaces);
-        deployment.getLivenessMonitor().calibrateProbes(context.plan());
     }
 
     private void runControlRaces() {

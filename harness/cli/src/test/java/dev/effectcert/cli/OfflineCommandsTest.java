@@ -131,7 +131,7 @@ class OfflineCommandsTest {
 
     @Test
     void shouldExit64ForUnknownStepOrKeyFile() {
-        assertThat(runCommand(64, "explain", "4000")).isEmpty();
+        assertThat(runCommand(64, "explain", "5000")).isEmpty();
         assertThat(runCommand(64, "verify", "--public-key=" + directory.resolve("absent.pem")))
                 .isEmpty();
     }

@@ -77,7 +77,13 @@ class StoredScheduleTest {
         assertThat(verdict.certifying())
                 .as("with a profile below today's certification")
                 .isFalse();
-        assertThat(verdict.timings().quietWindowMs()).isEqualTo(7000);
+        assertThat(verdict.timings().quietWindowMs())
+                .isEqualTo(7000
+                        + evidence.getRun()
+                                .manifest()
+                                .timings()
+                                .redeliveryHorizon()
+                                .toMillis());
         assertThat(evidence.getPlan().isGated(1)).isTrue();
         assertThat(evidence.getPlan().getPayload(1)).isEqualTo("key-0-ke");
         assertThat(verdict.scheduleDigest())

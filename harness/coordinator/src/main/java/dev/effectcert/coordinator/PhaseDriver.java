@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -161,9 +160,8 @@ final class PhaseDriver {
             Duration elapsed = measureSince(startNs);
             List<Progress> progress = pollAgents();
             Duration accrued = Progress.computeCommonQuiet(progress);
-            Duration remaining = progress.stream()
-                    .map(Progress::livenessRemaining)
-                    .reduce(plan.getQuietWindow().minus(accrued), BinaryOperator.maxBy(Duration::compareTo));
+            Duration remaining =
+                    Collections.max(List.of(Duration.ZERO, plan.getTotalQuiet().minus(accrued)));
             reporter.reportPhase(Phase.QUIET, progress, remaining);
             if (isCancelled && accrued.compareTo(agents.timeout()) >= 0) {
                 // Any stall is on record by now, and a profile's window must not keep a cancelled run on its agents.
@@ -171,9 +169,9 @@ final class PhaseDriver {
                         new Progress.Failure(Progress.Failure.Kind.CANCELLED, RunAbortedException.CANCELLATION),
                         List.of());
             }
-            // Probes double the time that a stall can interrupt and waste.
+            // No quiet accrues during the closing workflows, and a stall after them wastes all that preceded it.
             Duration extendedTimeout = progress.stream().anyMatch(Progress::quietExtended)
-                    ? startTimeout.plus(plan.getQuietWindow().multipliedBy(2))
+                    ? startTimeout.plus(plan.getTotalQuiet()).plus(plan.getProgressTimeout())
                     : startTimeout;
             if (elapsed.minus(accrued).compareTo(extendedTimeout) > 0) {
                 List<Integer> lateAgents = selectAgents(

@@ -28,7 +28,7 @@ final class ProgressReporter {
 
     ProgressReporter(Plan plan, Consumer<RunProgress> listener, EvidenceFollower follower) {
         this.follower = follower;
-        estimator = new RemainingTimeEstimator(plan.getStepCount(), plan.getQuietWindow());
+        estimator = new RemainingTimeEstimator(plan.getStepCount(), plan.getTotalQuiet());
         this.listener = listener;
     }
 

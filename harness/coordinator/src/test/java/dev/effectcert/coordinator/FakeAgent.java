@@ -87,7 +87,6 @@ class FakeAgent implements AgentClient {
                 new Progress.Counts(4, 100, 0, 0, 0),
                 quietAccrued,
                 isQuietDelayed,
-                Duration.ZERO,
                 isQuietExtended,
                 witnessUnavailable,
                 failure);

@@ -37,9 +37,16 @@ public interface Gateway extends DeploymentGateway {
 
     /**
      * Returns the quiet that the judge will accept, derived from the recorded events: attempts, invalid requests,
-     * canaries, hosts, faults and the drain deadline. It accrues from the start of the quiet phase.
+     * canaries, hosts, faults and the drain deadline. It accrues from the start of the quiet phase, and stays at the quiet window
+     * until {@link #endClosing}. The seal needs {@link dev.effectcert.plan.Plan#getTotalQuiet}.
      */
     Duration getAccruedQuiet();
+
+    /** Returns true once for each full quiet window. The caller must then run the closing workflows. */
+    boolean startClosing();
+
+    /** Has no effect if the window has restarted since {@link #startClosing}. */
+    void endClosing();
 
     /** Returns whether a stall has been deducted from the quiet of this quiet phase. */
     boolean isQuietDelayed();

@@ -204,6 +204,16 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
+    public boolean startClosing() {
+        return sequencer.startClosing();
+    }
+
+    @Override
+    public void endClosing() {
+        sequencer.endClosing();
+    }
+
+    @Override
     public boolean isQuietDelayed() {
         return sequencer.isQuietDelayed();
     }

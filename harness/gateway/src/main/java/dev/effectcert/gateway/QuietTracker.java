@@ -18,7 +18,6 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
-import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
@@ -27,7 +26,6 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
-import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
 import dev.effectcert.plan.Profile;
 import java.time.Duration;
 import java.util.HashSet;
@@ -38,10 +36,7 @@ final class QuietTracker {
     /** A host by index, a service by name or a fault by id, within its deployment. */
     private record Subject(int cell, Object key) {}
 
-    private static final Set<Phase> IDLE_PHASES = Set.of(Phase.SCENARIOS, Phase.HEALING, Phase.QUIET);
-
     private final long canaryLapseNs;
-    private final ServiceHangDetector services;
     // Quiet accrues only while both are empty, apart from the entries of stopped cells.
     private final Set<Subject> unreadyProcesses = new HashSet<>();
     private final Set<Subject> activeFaults = new HashSet<>();
@@ -55,9 +50,7 @@ final class QuietTracker {
     /** No stall before this time can shorten the accrued quiet again. */
     private long deductedUntilNs;
 
-    private long lastMainFaultNs;
-    /** Lies in the future during a phase that gives the main deployment work. */
-    private long mainIdleStartNs = Long.MAX_VALUE;
+    private long restartCount;
 
     private boolean isQuietDelayed;
     private long lastCanaryNs;
@@ -65,7 +58,6 @@ final class QuietTracker {
     QuietTracker(Duration canaryLapse) {
         canaryLapseNs = Profile.Windows.computeRestartThreshold(canaryLapse).toNanos();
         lastCanaryNs = -canaryLapse.toNanos();
-        services = new ServiceHangDetector(canaryLapseNs);
     }
 
     void observeEvent(Event event, long timeNs) {
@@ -80,26 +72,11 @@ final class QuietTracker {
         if (restartsQuiet(cell, event, timeNs)) {
             quietStartNs = timeNs;
             deductedUntilNs = timeNs;
-        }
-        if (cell == Tenant.MAIN_DEPLOYMENT && event instanceof FaultEvent) {
-            lastMainFaultNs = timeNs;
+            restartCount++;
         }
         switch (event) {
-            case Attempt attempt -> {
-                if (cell == Tenant.MAIN_DEPLOYMENT && attempt.sender().isEngineHost()) {
-                    mainIdleStartNs = Math.max(mainIdleStartNs, timeNs);
-                }
-            }
-            case CanaryPlanted _ -> {
-                lastCanaryNs = timeNs;
-                services.addIdlePeriod(mainIdleStartNs, timeNs);
-            }
+            case CanaryPlanted _ -> lastCanaryNs = timeNs;
             case DiskStalled stall -> deductStall(stall.durationNs(), timeNs);
-            case ProbeUnanswered probe
-            when isQuietPhase && !isPastDrainDeadline -> deductStall(probe.durationNs(), timeNs);
-            case RequestsProfiled profile -> services.addProfile(profile);
-            // In a cell, an experiment can leave a request without a reply for ever.
-            case ServiceDelayed delay when cell == Tenant.MAIN_DEPLOYMENT -> observeWait(delay, timeNs);
             case HostStarting starting ->
                 unreadyProcesses.add(new Subject(cell, starting.sender().host()));
             case HostExited exited ->
@@ -116,7 +93,6 @@ final class QuietTracker {
             case PhaseStarted started -> {
                 isQuietPhase = started.phase() == Phase.QUIET;
                 isQuietDelayed = false;
-                mainIdleStartNs = IDLE_PHASES.contains(started.phase()) ? timeNs : Long.MAX_VALUE;
             }
             case DrainDeadlinePassed _ -> isPastDrainDeadline = true;
             default -> {}
@@ -125,6 +101,10 @@ final class QuietTracker {
 
     boolean isQuietDelayed() {
         return isQuietPhase && isQuietDelayed;
+    }
+
+    long getRestartCount() {
+        return restartCount;
     }
 
     long getQuietStartNs() {
@@ -151,17 +131,6 @@ final class QuietTracker {
                 true;
             default -> false;
         };
-    }
-
-    private void observeWait(ServiceDelayed delay, long timeNs) {
-        if (isQuietPhase) {
-            if (services.classifyWait(delay, timeNs)) {
-                deductStall(delay.longestWaitNs(), timeNs);
-            }
-        } else {
-            boolean hasFault = activeFaults.stream().anyMatch(fault -> fault.cell() == Tenant.MAIN_DEPLOYMENT);
-            services.addEarlierWait(delay, hasFault ? 0 : timeNs - lastMainFaultNs, timeNs);
-        }
     }
 
     /** An engine that cannot commit is silent. A restart of the window would more often miss the drain deadline. */

@@ -37,7 +37,9 @@ final class Sequencer {
 
     private final long originNs = System.nanoTime();
     private final long quietWindowNs;
+    private final long totalQuietNs;
     private final QuietTracker quiet;
+    private final ClosingTracker closing;
     private final BitSet deliveredSteps;
     private final int agent;
 
@@ -59,6 +61,8 @@ final class Sequencer {
         this.agent = agent;
         quietWindowNs = plan.getQuietWindow().toNanos();
         quiet = new QuietTracker(plan.getProfile().windows().canaryLapse());
+        totalQuietNs = plan.getTotalQuiet().toNanos();
+        closing = new ClosingTracker(quiet, plan.getQuietWindow(), plan.getWorkflows());
         deliveredSteps = new BitSet(plan.getStepCount());
     }
 
@@ -115,7 +119,7 @@ final class Sequencer {
         if (hold == null) {
             return new SequencedRequest(record, null);
         }
-        if (quiet.getQuietStartNs() == record.timeNs()) {
+        if (quiet.getQuietStartNs() == record.timeNs() || closing.isClosingEvent(request)) {
             hold.countQuietRestart();
         }
         CompletableFuture<Boolean> isStored = new CompletableFuture<>();
@@ -137,7 +141,15 @@ final class Sequencer {
 
     synchronized long getAccruedQuietNs() {
         // Canaries end at the confirmation or the commit. This gateway must not then keep the other agents waiting.
-        return isObserving() ? quiet.getAccruedNs(getTimeNs()) : quietWindowNs;
+        return isObserving() ? closing.getAccruedNs(getTimeNs()) : totalQuietNs;
+    }
+
+    synchronized boolean startClosing() {
+        return isObserving() && closing.startClosing(getTimeNs());
+    }
+
+    synchronized void endClosing() {
+        closing.endClosing(getTimeNs());
     }
 
     synchronized boolean isQuietDelayed() {
@@ -158,7 +170,7 @@ final class Sequencer {
 
     synchronized boolean isSealPrepared() {
         if (state == State.PREPARED
-                && (preparedQuietStartNs != quiet.getQuietStartNs() || getAccruedQuietNs() < quietWindowNs)) {
+                && (preparedQuietStartNs != quiet.getQuietStartNs() || getAccruedQuietNs() < totalQuietNs)) {
             abortSeal();
         }
         return state != State.OPEN;
@@ -223,7 +235,7 @@ final class Sequencer {
     }
 
     private EvidenceRecord createRecord(Event event, long timeNs) {
-        quiet.observeEvent(event, timeNs);
+        closing.observeEvent(event, timeNs);
         if (event instanceof Attempt attempt && attempt.sender().isEngineHost()) {
             attemptCount++;
             deliveredStepCount += deliveredSteps.get(attempt.step()) ? 0 : 1;

@@ -266,7 +266,12 @@ class GatewaySealTest extends GatewayFixture {
     private void prepareSealAfterQuiet() {
         gateway.startCanaries().join();
         gateway.getRecorder().recordEvent(new PhaseStarted(Phase.QUIET));
-        await().until(() -> gateway.prepareSeal().join());
-        assertThat(gateway.getAccruedQuiet()).isGreaterThanOrEqualTo(plan.getQuietWindow());
+        await().until(() -> {
+            if (gateway.startClosing()) {
+                gateway.endClosing();
+            }
+            return gateway.prepareSeal().join();
+        });
+        assertThat(gateway.getAccruedQuiet()).isGreaterThanOrEqualTo(plan.getTotalQuiet());
     }
 }

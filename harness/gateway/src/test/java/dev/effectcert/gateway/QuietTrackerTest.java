@@ -1,7 +1,6 @@
 package dev.effectcert.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
@@ -20,7 +19,6 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
-import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
@@ -32,7 +30,6 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
-import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.experiment.ActionKind;
@@ -50,7 +47,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class QuietTrackerTest {
@@ -124,87 +120,6 @@ class QuietTrackerTest {
 
         assertThat(tracker.getAccruedNs(700)).isEqualTo(690 - 400);
         assertThat(tracker.isQuietDelayed()).isTrue();
-    }
-
-    /** The shape "poll" was prompt for the held owner, but has waited on an idle host. */
-    @ParameterizedTest
-    @CsvSource({"commit, 200", "poll, 1200", "unprofiled, 1200"})
-    void shouldAccrueNoQuietWhileAServiceHangs(String shape, long expectedNs) {
-        assertThat(measureQuietDuringWait(new ServiceDelayed(HOST, shape, 100, 1000)))
-                .isEqualTo(expectedNs);
-    }
-
-    @Test
-    void shouldAccrueNoQuietWhileAProbeOfACellIsUnanswered() {
-        assertThat(measureQuietDuringWait(new InCell(0, new ProbeUnanswered("status request", 1000))))
-                .isEqualTo(200);
-    }
-
-    @Test
-    void shouldIgnoreProbesOnceTheHostsAreStopped() {
-        tracker.observeEvent(new DrainDeadlinePassed(), 100);
-        tracker.observeEvent(new ProbeUnanswered("status request", 500), 600);
-
-        assertThat(tracker.getAccruedNs(600)).isEqualTo(500);
-    }
-
-    /** The hang spares both probes, and outlasts them. */
-    @Test
-    void knownIssuePartialHangOfTheServiceOfACellAccruesQuiet() {
-        long accruedNs = measureQuietDuringWait(new InCell(0, new ServiceDelayed(HOST, "commit", 100, 1000)));
-
-        assertThatThrownBy(() -> assertThat(accruedNs).isEqualTo(200))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("1200");
-    }
-
-    @Test
-    void shouldFindAHangAfterAnEarlierStallOfTheService() {
-        tracker.observeEvent(new PhaseStarted(Phase.SCENARIOS), 20);
-        tracker.observeEvent(new RequestsProfiled(HOST, 0, List.of("commit"), List.of()), 30);
-        tracker.observeEvent(new ServiceDelayed(HOST, "commit", 100, 1000), 1500);
-        tracker.observeEvent(CANARY, 4000);
-        tracker.observeEvent(new PhaseStarted(Phase.QUIET), 4000);
-
-        tracker.observeEvent(new ServiceDelayed(HOST, "commit", 100, 1000), 5000);
-
-        assertThat(tracker.getQuietStartNs()).isEqualTo(5000);
-    }
-
-    @Test
-    void shouldDeductOnlyTheFirstWaitOfALongPollThatBeginsInTheQuietPhase() {
-        ServiceDelayed wait = new ServiceDelayed(HOST, "commit", 100, 1000);
-        assertThat(measureQuietDuringWait(wait)).isEqualTo(200);
-        tracker.observeEvent(CANARY, 3600);
-
-        tracker.observeEvent(wait, 4300);
-
-        assertThat(tracker.getAccruedNs(4300)).isEqualTo(1300);
-    }
-
-    @Test
-    void shouldFindASecondHangAfterAnIdlePeriod() {
-        ServiceDelayed wait = new ServiceDelayed(HOST, "commit", 100, 1000);
-        measureQuietDuringWait(wait);
-        for (long timeNs = 3600; timeNs <= 6800; timeNs += 800) {
-            tracker.observeEvent(CANARY, timeNs);
-        }
-        long accruedNs = tracker.getAccruedNs(7000);
-
-        tracker.observeEvent(wait, 7000);
-
-        assertThat(tracker.getAccruedNs(7000)).isEqualTo(accruedNs - 1000);
-    }
-
-    private long measureQuietDuringWait(Event wait) {
-        tracker.observeEvent(new PhaseStarted(Phase.SCENARIOS), 20);
-        tracker.observeEvent(new InCell(0, new RequestsProfiled(HOST, 0, List.of("commit", "poll"), List.of())), 30);
-        tracker.observeEvent(new ServiceDelayed(HOST, "poll", 100, 1000), 1500);
-        tracker.observeEvent(CANARY, 2000);
-        tracker.observeEvent(new PhaseStarted(Phase.QUIET), 2000);
-        tracker.observeEvent(CANARY, 2800);
-        tracker.observeEvent(wait, 3200);
-        return tracker.getAccruedNs(3200);
     }
 
     static Stream<Arguments> listInterruptions() {

@@ -247,6 +247,11 @@ public final class Plan {
         return settings.thresholds().quietWindow();
     }
 
+    /** Returns the quiet window, and the {@code redeliveryHorizon} of quiet that follows the closing workflows. */
+    public Duration getTotalQuiet() {
+        return getQuietWindow().plus(manifest.timings().redeliveryHorizon());
+    }
+
     /** The final quiet window must begin within this time of the start of the quiet phase. */
     public Duration getDrainDeadline() {
         return settings.thresholds().drainDeadline();

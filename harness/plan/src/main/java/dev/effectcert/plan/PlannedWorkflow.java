@@ -41,6 +41,10 @@ public record PlannedWorkflow(
         return waitKind == WaitKind.TICK;
     }
 
+    public boolean isClosing() {
+        return purpose == Purpose.CLOSING;
+    }
+
     public String padPayload(String payload) {
         return payloadBytes == null ? payload : payload + "x".repeat(Math.max(0, payloadBytes - payload.length()));
     }
@@ -64,6 +68,8 @@ public record PlannedWorkflow(
         /** Staged by a scenario, or run in a cell. */
         SCENARIO,
         /** Awaits dispatch only if a {@link Race} under load names it. */
-        LOAD
+        LOAD,
+        /** Follows the quiet window, and shows that its deployment still works. Those that no window needs are never submitted. */
+        CLOSING
     }
 }

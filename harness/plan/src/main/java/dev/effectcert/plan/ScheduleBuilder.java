@@ -27,6 +27,9 @@ public final class ScheduleBuilder {
     private static final int CONTROL_RACES_PER_GROUP = 4;
     private static final int CONTROL_WORKFLOW_STEPS = 3;
     private static final int RACE_WORKFLOW_STEPS = 2;
+    private static final int CLOSING_WORKFLOW_STEPS = 2;
+    // A quiet window that restarts after its closing workflow needs another.
+    private static final int CLOSING_WORKFLOWS_PER_GROUP = 6;
     private static final int MIN_GROUP_HOSTS = 4;
     private static final int SHORT_FAULTS_PER_TIMEOUT = 8;
     private static final int SERVICE_CRASH_PERCENT = 90;
@@ -68,7 +71,8 @@ public final class ScheduleBuilder {
         return buildSchedule(
                 selectScenarios(),
                 (_, _) -> {},
-                profile.findExperiments().isPresent() && !manifest.services().isEmpty());
+                profile.findExperiments().isPresent() && !manifest.services().isEmpty(),
+                CLOSING_WORKFLOWS_PER_GROUP);
     }
 
     private List<Scenario> selectScenarios() {
@@ -107,7 +111,10 @@ public final class ScheduleBuilder {
 
     /** {@code extension} may add workflows and faults between the races and the load, as the judge's tests do. */
     public Schedule buildSchedule(
-            List<Scenario> scenarios, BiConsumer<List<HostGroup>, ScheduleDraft> extension, boolean crashesServices) {
+            List<Scenario> scenarios,
+            BiConsumer<List<HostGroup>, ScheduleDraft> extension,
+            boolean crashesServices,
+            int closingCount) {
         addGroups();
         addIdleRaces();
         extension.accept(groups, draft);
@@ -116,6 +123,10 @@ public final class ScheduleBuilder {
         int hostFaultCount = addLoadFaults(load, loadFaultDurations);
         if (crashesServices) {
             addServiceCrash(load.subList(hostFaultCount, load.size()), Collections.min(loadFaultDurations));
+        }
+        for (int round = 0; round < closingCount; round++) {
+            groups.forEach(group ->
+                    draft.addWorkflow(Purpose.CLOSING, group, group.firstHost(), CLOSING_WORKFLOW_STEPS, false, false));
         }
         return new Schedule(
                 List.copyOf(groups),

@@ -64,10 +64,14 @@ class PlanTest {
         Plan plan = createPlan(1, "certification");
 
         assertThat(plan.isCertifying()).isTrue();
-        assertThat(plan.getWorkflows()).hasSize(50_000);
-        assertThat(plan.getWorkflows().stream()
-                        .mapToInt(PlannedWorkflow::stepCount)
-                        .sum())
+        List<PlannedWorkflow> workflows = plan.getWorkflows().stream()
+                .takeWhile(workflow -> !workflow.isClosing())
+                .toList();
+        assertThat(workflows).hasSize(50_000);
+        assertThat(plan.getWorkflows().stream().skip(workflows.size()))
+                .isNotEmpty()
+                .allMatch(PlannedWorkflow::isClosing);
+        assertThat(workflows.stream().mapToInt(PlannedWorkflow::stepCount).sum())
                 .isEqualTo(2_000_000);
         assertThat(plan.getGroups().stream().mapToInt(HostGroup::hostCount).sum())
                 .isEqualTo(200);

@@ -81,7 +81,7 @@ public final class Judge {
                 suite.getDetectionPower(),
                 LabStallCounter.countStalls(history),
                 listPrograms(history),
-                new Verdict.RunTimings(0, plan.getQuietWindow().toMillis(), 0));
+                new Verdict.RunTimings(0, plan.getTotalQuiet().toMillis(), 0));
     }
 
     private static List<ProgramStarted> listPrograms(RunHistory history) {

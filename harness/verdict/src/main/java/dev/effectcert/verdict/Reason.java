@@ -181,7 +181,7 @@ public enum Reason {
             "Make every dispatched executor enter the claim and report its result within windows.barrierTimeout."),
     NEVER_QUIET(
             UNOBSERVABLE,
-            "The engine was not quiet, with all hosts ready, by the drain deadline.",
+            "The engine was not quiet, with all hosts ready, by the drain deadline, or completed no workflow after the quiet window.",
             "Bound the engine's retries, and keep its hosts running and healthy."),
     UNDECLARED_SETTING(
             UNOBSERVABLE,

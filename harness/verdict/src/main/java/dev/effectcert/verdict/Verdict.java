@@ -102,6 +102,7 @@ public record Verdict(
      * The durations of the run.
      *
      * @param totalMs not derived from the evidence: 0 until {@link #withTotalMs} sets it
+     * @param quietWindowMs includes the {@code redeliveryHorizon} that follows the closing workflows
      * @param harnessMs {@code totalMs} less {@code quietWindowMs}, and at least 0
      */
     public record RunTimings(long totalMs, long quietWindowMs, long harnessMs) {}

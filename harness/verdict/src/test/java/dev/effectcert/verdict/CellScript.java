@@ -27,6 +27,7 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
+import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.ActionKind;
@@ -58,6 +59,9 @@ final class CellScript {
     CellScript(History history, int agent) {
         this.history = history;
         this.agent = agent;
+        if (!history.run.isCellAgent(agent)) {
+            new PassingRun(history).addEarlierCanaries(agent);
+        }
         addEvents(
                 new CellStarted(2),
                 new HostReady(History.A),
@@ -92,6 +96,23 @@ final class CellScript {
                 Stream.of(actions).map(CellScript::createFault).toList());
     }
 
+    /** Lists the declaration, the submission, the only attempt and the completion of the closing workflow after {@code last}. */
+    static List<Event> listClosingEvents(Plan plan, PlannedWorkflow last) {
+        int index = last.index() + 1;
+        int step = last.firstStep() + last.stepCount();
+        String payload = plan.createCellPlan(new HostGroup(last.group(), 0, 2), List.of(), List.of(), new TreeSet<>())
+                .getPayload(step);
+        return List.of(
+                new WorkflowDeclared(
+                        new PlannedWorkflow(
+                                index, PlannedWorkflow.Purpose.CLOSING, last.group(), 0, step, 1, false, false),
+                        "workflow" + index,
+                        List.of()),
+                new WorkflowSubmitted(index, 0),
+                new Attempt(step, History.B, "step" + step, "closing" + step, "closing" + step, payload),
+                new WorkflowCompleted(index, List.of()));
+    }
+
     CellScript addEvents(Event... events) {
         return addAgentEvents(
                 Stream.of(events).map(event -> new InCell(agent, event)).toArray(Event[]::new));
@@ -105,6 +126,11 @@ final class CellScript {
 
     CellScript advanceTime(long durationMs) {
         timeMs += durationMs;
+        return this;
+    }
+
+    CellScript advanceTo(long laterTimeMs) {
+        timeMs = laterTimeMs;
         return this;
     }
 

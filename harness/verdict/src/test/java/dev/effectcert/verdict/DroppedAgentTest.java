@@ -254,6 +254,7 @@ class DroppedAgentTest {
                     second,
                     new CanaryPlanted(step, number % 2, 2, 3));
         }
+        new PassingRun(history).addEarlierCanaries(LOST_AGENT);
         history.addEvents(History.SEAL_MS, LOST_AGENT, new SealConfirmed());
         if (isAborted) {
             history.addEvents(History.SEAL_MS + 1, LOST_AGENT, new LatencySample(0, 0, 0, 0));

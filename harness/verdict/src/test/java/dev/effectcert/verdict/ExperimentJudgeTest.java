@@ -34,7 +34,6 @@ import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
-import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
@@ -346,7 +345,7 @@ class ExperimentJudgeTest {
     void shouldNeedQuietWindowInEveryCell() {
         startSingle().endExperiment();
         otherCell
-                .advanceTime(History.SEAL_MS - 1000)
+                .advanceTime(history.getClosingMs() - 1000)
                 .submitWorkflow()
                 .sendEffect(A, "first")
                 .completeWorkflow();
@@ -385,20 +384,6 @@ class ExperimentJudgeTest {
         assertThat(ExperimentShrinker.findSmallest(fromLoad, cells)).contains(SINGLE);
         assertThat(ExperimentShrinker.findSmallest(Finding.createForRun(Reason.LOST_EFFECT, ""), cells))
                 .isEmpty();
-    }
-
-    @Test
-    void shouldNameOnlyTheCellAndTheProbeThatOverranTheDrainDeadline() {
-        startSingle()
-                .endExperiment()
-                .advanceTime(History.QUIET_MS + 16_000)
-                .addEvents(new ProbeUnanswered("connection to service audit", 15_000_000_000L));
-        history.addEvents(History.QUIET_MS + 17_000, 0, new DrainDeadlinePassed());
-
-        assertThat(history.judgeRun().getResult(Requirement.BOUNDED_REDELIVERY).findings())
-                .singleElement()
-                .satisfies(finding ->
-                        assertThat(finding.message()).contains("connection to service audit was unanswered"));
     }
 
     @Test

@@ -4,9 +4,13 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
+import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -23,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -50,6 +55,7 @@ final class History {
 
     final RunDescription run;
     final Plan plan;
+    final Set<Integer> scriptedClosings = new HashSet<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Set<StreamId> missingStreams = new HashSet<>();
 
@@ -59,7 +65,7 @@ final class History {
 
     /** The run passes only once {@code scenarios} have landed on cells. */
     History(RunDescription run, List<Scenario> scenarios) {
-        this(run, StagedWorkflows.createPlan(run, scenarios));
+        this(run, StagedWorkflows.createPlan(run, scenarios, /* closingCount= */ 0));
     }
 
     private History(RunDescription run, Plan plan) {
@@ -79,6 +85,14 @@ final class History {
 
     static History create(Manifest manifest) {
         return new History(Runs.describeRun(manifest, 213, 834));
+    }
+
+    /** The plan has two closing workflows for each agent, and none has been submitted. */
+    static History createWithClosingWorkflows() {
+        RunDescription run = create().run;
+        History history = new History(run, StagedWorkflows.createPlan(run, List.of(), /* closingCount= */ 2));
+        history.plan.getGroups().forEach(group -> new PassingRun(history).addEarlierCanaries(group.index()));
+        return history;
     }
 
     /** Gives the workflow of {@link #scriptLoadStep()} a wait, which only cells have in a real run. */
@@ -189,14 +203,42 @@ final class History {
     List<EvidenceRecord> listRecords() {
         long[] sequences = new long[run.agentCount()];
         List<EvidenceRecord> records = new ArrayList<>();
-        for (Entry entry :
-                entries.stream().sorted(Comparator.comparingLong(Entry::timeMs)).toList()) {
+        for (Entry entry : Stream.concat(entries.stream(), streamClosings())
+                .sorted(Comparator.comparingLong(Entry::timeMs))
+                .toList()) {
             long timeNs = readClockNs(entry.agent, entry.timeMs);
             Event event =
                     entry.event instanceof AckAnomaly anomaly ? linkAnomaly(anomaly, timeNs, records) : entry.event;
             records.add(new EvidenceRecord(new RecordId(entry.agent, sequences[entry.agent]++), timeNs, event));
         }
         return records;
+    }
+
+    /** Gives each cell that had work the closing workflow of a correct engine, unless a test has scripted or omitted it. */
+    private Stream<Entry> streamClosings() {
+        Map<Integer, List<PlannedWorkflow>> workflowsByCell = new TreeMap<>();
+        for (Entry entry : entries) {
+            if (entry.event instanceof InCell(int cell, WorkflowDeclared declared)
+                    && !scriptedClosings.contains(cell)) {
+                workflowsByCell.computeIfAbsent(cell, _ -> new ArrayList<>()).add(declared.workflow());
+            }
+        }
+        Set<Integer> sealedAgents = entries.stream()
+                .filter(entry -> entry.event instanceof Sealed || entry.event instanceof SealConfirmed)
+                .map(Entry::agent)
+                .collect(Collectors.toSet());
+        return workflowsByCell.entrySet().stream()
+                .filter(cell -> sealedAgents.contains(cell.getValue().getLast().group()))
+                .flatMap(cell -> {
+                    PlannedWorkflow last = cell.getValue().getLast();
+                    return CellScript.listClosingEvents(plan, last).stream()
+                            .map(event -> new Entry(getClosingMs(), last.group(), new InCell(cell.getKey(), event)));
+                });
+    }
+
+    /** Returns the latest time at which a closing workflow may complete. */
+    long getClosingMs() {
+        return SEAL_MS - run.manifest().timings().redeliveryHorizon().toMillis();
     }
 
     private static AckAnomaly linkAnomaly(AckAnomaly anomaly, long timeNs, List<EvidenceRecord> records) {

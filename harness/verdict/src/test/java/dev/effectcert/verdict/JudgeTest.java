@@ -220,7 +220,7 @@ class JudgeTest {
                         "harness-failed")
                 .forEach((pointer, expected) ->
                         assertThat(json.at(pointer).asText()).as(pointer).isEqualTo(expected));
-        assertThat(json.get("timings")).hasToString("{\"totalMs\":10000,\"quietWindowMs\":6000,\"harnessMs\":4000}");
+        assertThat(json.get("timings")).hasToString("{\"totalMs\":10000,\"quietWindowMs\":9000,\"harnessMs\":1000}");
         assertThat(json.get("counts").fieldNames())
                 .toIterable()
                 .containsExactly(

@@ -40,7 +40,7 @@ record PassingRun(History history) {
         plan.getGroups().forEach(this::addAgent);
 
         List<PlannedWorkflow> workflows = plan.getWorkflows().stream()
-                .filter(workflow -> workflow.purpose() != PlannedWorkflow.Purpose.SCENARIO)
+                .filter(workflow -> workflow.purpose() != PlannedWorkflow.Purpose.SCENARIO && !workflow.isClosing())
                 .toList();
         workflows.forEach(workflow -> history.addEvents(
                 SETUP_MS, workflow.group(), new WorkflowSubmitted(workflow.index(), workflow.host())));
@@ -81,20 +81,31 @@ record PassingRun(History history) {
                             1, (timeMs - 5) * 1_000_000, History.readClockNs(agent, timeMs), (timeMs + 5) * 1_000_000));
         }
         for (int number = 0; number < 3; number++) {
-            int step = history.plan.getFirstCanaryStep() + 2 * number + agent;
-            Attempt first = createAttempt(step, Sender.CANARY, "first");
-            history.addEvents(
-                    SEAL_MS - 5000 + 2000L * number,
-                    agent,
-                    first,
-                    first,
-                    createAttempt(step, Sender.CANARY, "second"),
-                    new CanaryPlanted(step, number % 2, 2, 3));
+            addCanary(agent, SEAL_MS - 5000 + 2000L * number, 2 * number + agent, number % 2);
         }
         history.addEvents(SETUP_MS - 1000, agent, new ServiceLatencyMonitored(), new PhaseStarted(Phase.CONTROLS))
                 .addEvents(SETUP_MS, agent, new PhaseStarted(Phase.LOAD))
                 .addEvents(QUIET_MS, agent, new PhaseStarted(Phase.QUIET))
                 .addEvents(SEAL_MS, agent, new Sealed());
+    }
+
+    /** A closing workflow moves the start of the quiet window ahead by {@code redeliveryHorizon}. */
+    void addEarlierCanaries(int agent) {
+        for (int number = 0; number < 2; number++) {
+            addCanary(agent, SEAL_MS - 9000 + 2000L * number, 12 + 2 * agent + number, number);
+        }
+    }
+
+    private void addCanary(int agent, long timeMs, int index, int shard) {
+        int step = history.plan.getFirstCanaryStep() + index;
+        Attempt first = createAttempt(step, Sender.CANARY, "first");
+        history.addEvents(
+                timeMs,
+                agent,
+                first,
+                first,
+                createAttempt(step, Sender.CANARY, "second"),
+                new CanaryPlanted(step, shard, 2, 3));
     }
 
     /** Dispatch 0 wins. */

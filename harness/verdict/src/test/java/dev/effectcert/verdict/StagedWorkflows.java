@@ -55,9 +55,9 @@ record StagedWorkflows(History history) {
         SPARE_FAULTS
     }
 
-    static Plan createPlan(RunDescription run, List<Scenario> scenarios) {
+    static Plan createPlan(RunDescription run, List<Scenario> scenarios, int closingCount) {
         Schedule schedule = new ScheduleBuilder(run.seed(), run.profile(), run.manifest())
-                .buildSchedule(scenarios, StagedWorkflows::addWorkflows, /* crashesServices= */ false);
+                .buildSchedule(scenarios, StagedWorkflows::addWorkflows, /* crashesServices= */ false, closingCount);
         SortedSet<Integer> gatedSteps = schedule.collectAnchoredSteps();
         schedule.races().forEach(race -> gatedSteps.add(race.step()));
         Stream.of(Role.values()).forEach(role -> gatedSteps.add(getStep(schedule, role)));

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param phaseElapsed the time in {@code phase}, without that between a coordinator and its successor
  * @param agentNs the agent's clock, to be returned in the next poll's marker
  * @param quietDelayed whether a stall has been deducted from {@code quietAccrued}
- * @param livenessRemaining how much longer some deployment must show that it can work
- * @param quietExtended whether a full window of this phase has lacked that evidence for more than {@code canaryLapse}
+ * @param quietExtended whether a full window of this phase has accrued, so that closing workflows have begun
  * @param witnessUnavailable how long the oldest record has waited for a majority
  * @param failure the first failure, after which the agent runs no phase but can still seal
  */
@@ -27,7 +26,6 @@ public record Progress(
         Counts counts,
         Duration quietAccrued,
         boolean quietDelayed,
-        Duration livenessRemaining,
         boolean quietExtended,
         Duration witnessUnavailable,
         @Nullable Failure failure) {

@@ -31,7 +31,7 @@ public sealed interface RunEvent extends Event {
     /** A synchronous write to the disk of the engine's data has waited for the {@code durationNs} before this record. */
     record DiskStalled(long durationNs) implements RunEvent, LabStall {}
 
-    /** In the quiet phase, a probe of the deployment has been unanswered for the {@code durationNs} before this record. */
+    /** Only in bundles of version 0.4.0: a probe of the deployment has been unanswered for the {@code durationNs} before this record. */
     record ProbeUnanswered(String probe, long durationNs) implements RunEvent {}
 
     /** This agent records every {@link HostEvent.ServiceDelayed} of its hosts, so their absence is evidence. */

@@ -31,12 +31,14 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The workflows of a cell, and blocking requests about them, with their records. Thread-safe. */
 final class CellWorkflows {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final WorkflowSpec CLOSING_SPEC = new WorkflowSpec(2, false, false, List.of(), 0);
 
     private final Recorder recorder;
     private final CellHooks hooks;
@@ -45,6 +47,7 @@ final class CellWorkflows {
     private final IntFunction<String> tokens;
     private final IntFunction<String> payloads;
     private final List<State> states = new CopyOnWriteArrayList<>();
+    private final List<State> closingStates = new CopyOnWriteArrayList<>();
     private int stepCount;
 
     private interface HostCall<T> {
@@ -210,12 +213,30 @@ final class CellWorkflows {
      * status. One that has timed out before is asked about, but not awaited.
      */
     void awaitWorkflows(List<Host> hosts, Deadline deadline) {
+        awaitWorkflows(this::listUnfinished, hosts, deadline);
+    }
+
+    /** Asks about no other workflow, since that could make the engine resume it. A cell that was never given one needs none. */
+    void runClosingWorkflow(List<Host> hosts, Deadline deadline) {
+        if (states.stream().anyMatch(state -> state.isSubmitted)) {
+            closingStates.add(states.get(declareWorkflow(CLOSING_SPEC, PlannedWorkflow.Purpose.CLOSING)
+                    .index()));
+            awaitWorkflows(
+                    () -> closingStates.stream()
+                            .filter(state -> !state.isCompleted.get())
+                            .toList(),
+                    hosts,
+                    deadline);
+        }
+    }
+
+    private void awaitWorkflows(Supplier<List<State>> unfinished, List<Host> hosts, Deadline deadline) {
         for (int round = 0; ; round++) {
-            for (State state : listUnfinished()) {
+            for (State state : unfinished.get()) {
                 advanceWorkflow(state, hosts.get(round % hosts.size()));
             }
             List<State> awaited =
-                    listUnfinished().stream().filter(state -> !state.isTimedOut).toList();
+                    unfinished.get().stream().filter(state -> !state.isTimedOut).toList();
             if (awaited.isEmpty() || deadline.hasPassed()) {
                 awaited.forEach(this::recordTimeout);
                 return;

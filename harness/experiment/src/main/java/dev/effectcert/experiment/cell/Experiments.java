@@ -4,7 +4,6 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.experiment.run.Host;
-import dev.effectcert.experiment.run.LivenessMonitor;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentProgress;
 import dev.effectcert.experiment.scheduler.ExperimentScheduler;
@@ -36,7 +35,6 @@ public final class Experiments implements AutoCloseable {
     private final CellCapacity capacity;
     private final ExperimentScheduler scheduler;
     private final List<SupervisedCell> cells = new CopyOnWriteArrayList<>();
-    private final List<LivenessMonitor> livenessMonitors = new CopyOnWriteArrayList<>();
     private final CellPool pool;
     private final RestagingQueue restagings = new RestagingQueue();
     private final SortedSet<Integer> droppedAgents = new ConcurrentSkipListSet<>();
@@ -139,8 +137,9 @@ public final class Experiments implements AutoCloseable {
         return List.copyOf(droppedAgents);
     }
 
-    public List<LivenessMonitor> listLivenessMonitors() {
-        return List.copyOf(livenessMonitors);
+    /** Blocks until each cell has completed a closing workflow, or has had the time for it. No job may be running. */
+    public void runClosingWorkflows() {
+        context.tasks().runInParallel(cells, SupervisedCell::runClosingWorkflow);
     }
 
     public List<Host> listHosts() {
@@ -192,12 +191,15 @@ public final class Experiments implements AutoCloseable {
     private synchronized SupervisedCell createCell() {
         int number = cells.size() * context.share().run().agentCount()
                 + context.share().agentIndex();
-        cells.add(new SupervisedCell(context.plan(), context.tasks(), tasks -> {
-            ProcessCell cell = new ProcessCell(
-                    number, context, proxy, context.createLauncher(directory, sandbox, ProcessCell.HOST_COUNT), tasks);
-            livenessMonitors.add(cell.getDeployment().getLivenessMonitor());
-            return cell;
-        }));
+        cells.add(new SupervisedCell(
+                context.plan(),
+                context.tasks(),
+                tasks -> new ProcessCell(
+                        number,
+                        context,
+                        proxy,
+                        context.createLauncher(directory, sandbox, ProcessCell.HOST_COUNT),
+                        tasks)));
         return cells.getLast();
     }
 }

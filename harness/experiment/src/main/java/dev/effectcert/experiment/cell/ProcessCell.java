@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Cell} of real processes, and its life cycle. Thread-safe. */
 final class ProcessCell implements Cell, AutoCloseable {
@@ -58,6 +59,7 @@ final class ProcessCell implements Cell, AutoCloseable {
     private final Queue<EvidenceRecord> records = new ConcurrentLinkedQueue<>();
 
     private volatile CellClocks clocks;
+    private volatile @Nullable CompletableFuture<Boolean> clockJump;
 
     /** Starts no process. The cell owns {@code launcher} and {@code tasks}. */
     ProcessCell(int number, RunContext context, LinkProxy runProxy, EngineLauncher launcher, TaskScope tasks) {
@@ -152,7 +154,19 @@ final class ProcessCell implements Cell, AutoCloseable {
         CellControls controls = new CellControls();
         setListener(controls);
         controls.runControls(workflows, deployment, getManifest().timings(), this::finishWorkflows);
-        deployment.getLivenessMonitor().calibrateProbes(plan);
+    }
+
+    /** Blocks, unless the clocks have jumped. That can hang a correct engine, so the seal does not wait for it. */
+    void runClosingWorkflow() {
+        Runnable closing = () -> workflows.runClosingWorkflow(
+                List.copyOf(deployment.getHosts()), Deadline.fromTimeout(plan.getProgressTimeout()));
+        CompletableFuture<Boolean> jump = clockJump;
+        if (jump == null) {
+            closing.run();
+        } else if (Waits.awaitResult(jump)) {
+            // After a jump that some process missed, the clocks disagree, and the engine gets no request.
+            tasks.startTask(closing);
+        }
     }
 
     /** Kills the processes ahead of the seal. */
@@ -277,13 +291,17 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     @Override
     public CompletableFuture<Boolean> shiftAllClocks(Duration offset, Duration delay) {
-        deployment.getLivenessMonitor().waiveAnswers();
         List<Supervisor> processes = new ArrayList<>(deployment.getServices());
         processes.addAll(deployment.getHosts());
-        return tasks.forkCall(() -> {
+        CompletableFuture<Boolean> jump = tasks.forkCall(() -> {
             Waits.sleepFor(delay);
             return clocks.shiftClocks(processes, -1, offset);
         });
+        // An ordinary cell only records that it cannot shift its clocks.
+        if (clocks.clocks() != null) {
+            clockJump = jump;
+        }
+        return jump;
     }
 
     @Override

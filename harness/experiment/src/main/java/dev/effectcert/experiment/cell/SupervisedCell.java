@@ -113,6 +113,15 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         return new JobResult(job, status, null, age.getElapsedTime());
     }
 
+    void runClosingWorkflow() {
+        if (!isStopped()) {
+            var _ = callInCell(false, () -> {
+                cell.runClosingWorkflow();
+                return true;
+            });
+        }
+    }
+
     /** No job may be running. */
     List<RestagingQueue.Outcome> listOutcomes() {
         HostSurvival survival = new HostSurvival(cell.listRecords());
@@ -175,7 +184,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         return attempt.status();
     }
 
-    /** After a jump, an engine may have forgotten its workflows and its clocks may disagree, so it gets no further request. */
+    /** After a jump, an engine may have forgotten its workflows and its clocks may disagree, so it gets no further job. */
     private void runFinalExperiment(Experiment experiment) {
         if (!hasRunControls) {
             cleanCell();

@@ -74,11 +74,6 @@ public final class HostMonitor {
         stalls.noteTraffic(sender);
     }
 
-    /** See {@link LinkMonitor#hasWaitedSince}. */
-    public boolean hasWaitedSince(long timeNs) {
-        return linkMonitor.filter(monitor -> monitor.hasWaitedSince(timeNs)).isPresent();
-    }
-
     /** See {@link LinkMonitor#startProfile}. */
     public RequestProfile startProfile(int step) {
         return linkMonitor.orElseThrow().startProfile(step);

@@ -40,7 +40,6 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     private final LinkRoutes remoteRoutes;
     private final EngineLauncher launcher;
     private final Topology topology;
-    private final LivenessMonitor livenessMonitor;
     private final AtomicBoolean hasSocketFailure = new AtomicBoolean();
     private final List<Service> services = new CopyOnWriteArrayList<>();
     private final SortedMap<Integer, Host> hosts = new ConcurrentSkipListMap<>();
@@ -51,7 +50,6 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         this.launcher = launcher;
         this.remoteRoutes = remoteRoutes;
         topology = new Topology(context.manifest(), launcher.getHostCount());
-        livenessMonitor = new LivenessMonitor(context, this);
     }
 
     /** Starts the services in manifest order, and the members of each together. */
@@ -83,11 +81,6 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
             starts.release();
             Waits.awaitResult(start);
         });
-        livenessMonitor.createProbes(proxy);
-    }
-
-    public LivenessMonitor getLivenessMonitor() {
-        return livenessMonitor;
     }
 
     /** Returns whether each process has a network namespace of its own, so that no TCP connection can bypass the proxy. */

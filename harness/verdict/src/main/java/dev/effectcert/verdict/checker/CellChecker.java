@@ -79,7 +79,7 @@ public final class CellChecker {
                                 + Messages.abbreviateText(stop.event().cause()),
                         stop.id())))
                 // A violation without records is a missing seal, and the view of a cell has no other agent's seal.
-                .orElseGet(() -> new QuietWindow(history)
+                .orElseGet(() -> new QuietWindow(history, /* isCell= */ true)
                         .listViolations().stream()
                                 .filter(violation -> !violation.records().isEmpty())
                                 .toList());

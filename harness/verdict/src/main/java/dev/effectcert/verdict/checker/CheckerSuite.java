@@ -66,7 +66,7 @@ public final class CheckerSuite {
         tallies = new RecoveryTallies(history);
         faults = tallies.getFaults();
         races = new RaceProvenChecker(history);
-        quietViolations = new QuietWindow(history).listViolations();
+        quietViolations = new QuietWindow(history, /* isCell= */ false).listViolations();
         missingEffects = new MissingEffectClassifier(history, quietViolations.isEmpty());
     }
 
@@ -190,10 +190,14 @@ public final class CheckerSuite {
         int maxProvenWidth = races.getProvenByWidth().isEmpty()
                 ? 0
                 : races.getProvenByWidth().lastKey();
+        List<PlannedWorkflow> workflows = plan.getWorkflows().stream()
+                .filter(workflow -> !workflow.isClosing()
+                        || history.log().findSubmission(workflow).isPresent())
+                .toList();
         return new Verdict.Counts(
                 plan.getGroups().stream().mapToInt(HostGroup::hostCount).sum(),
-                plan.getWorkflows().size(),
-                plan.getStepCount(),
+                workflows.size(),
+                workflows.stream().mapToInt(PlannedWorkflow::stepCount).sum(),
                 effects.getEffectCount(),
                 effects.getAttemptCount(),
                 races.countProven(),

@@ -27,6 +27,10 @@ record NoLostEffectChecker(RunHistory history, MissingEffectClassifier missingEf
                 .forEach(record -> timeouts.put(record.event().workflow(), record));
         for (PlannedWorkflow workflow : history.plan().getWorkflows()) {
             Optional<Recorded<WorkflowSubmitted>> submission = history.log().findSubmission(workflow);
+            // The check of the quiet window says whether one was needed, and whether it had to complete.
+            if (workflow.isClosing() && history.log().findCompletion(workflow).isEmpty()) {
+                continue;
+            }
             if (submission.isEmpty()) {
                 findings.accept(Finding.createForRun(
                         Reason.PLAN_INCOMPLETE, "Workflow " + workflow.index() + " was never submitted."));

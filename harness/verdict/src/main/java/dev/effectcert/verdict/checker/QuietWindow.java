@@ -10,7 +10,6 @@ import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
-import dev.effectcert.evidence.event.RunEvent.ProbeUnanswered;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Profile;
@@ -28,10 +27,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Checks, on each agent's own clock, that the run ended with a full quiet window. */
-record QuietWindow(RunHistory history) {
+record QuietWindow(RunHistory history, Closing closing) {
+    QuietWindow(RunHistory history, boolean isCell) {
+        this(history, new Closing(history, isCell));
+    }
 
     /** Returns no finding only if every agent was sealed after a quiet window with its hosts running. */
     List<Finding> listViolations() {
@@ -39,21 +40,12 @@ record QuietWindow(RunHistory history) {
         List<Recorded<DrainDeadlinePassed>> deadlines = history.log().listEvents(DrainDeadlinePassed.class);
         boolean wasEngineQuiet = deadlines.stream().allMatch(this::wasEngineQuiet);
         for (Recorded<DrainDeadlinePassed> deadline : deadlines) {
-            Optional<Recorded<ProbeUnanswered>> probe =
-                    history.log().listEvents(ProbeUnanswered.class, deadline.getAgent()).stream()
-                            .filter(record -> record.timeNs() <= deadline.timeNs())
-                            .reduce((_, later) -> later);
-            String cause = probe.map(record -> ", because a %s was unanswered for %s"
-                            .formatted(
-                                    record.event().probe(),
-                                    Messages.formatDuration(record.event().durationNs())))
-                    .orElse(wasEngineQuiet ? ", although the engine was quiet in time" : "");
+            String cause = wasEngineQuiet ? ", although the engine was quiet in time" : "";
             violations.add(new Finding(
                     wasEngineQuiet ? Reason.QUIET_NOT_OBSERVED : Reason.NEVER_QUIET,
                     null,
                     "Agent %s stopped its hosts at the drain deadline%s.".formatted(deadline.getAgent(), cause),
-                    Stream.concat(Stream.of(deadline.id()), probe.map(Recorded::id).stream())
-                            .toList()));
+                    List.of(deadline.id())));
         }
         for (int agent = 0; agent < history.run().agentCount(); agent++) {
             List<Recorded<?>> seals = new ArrayList<>(history.log().listEvents(Sealed.class, agent));
@@ -67,6 +59,8 @@ record QuietWindow(RunHistory history) {
                         null,
                         "Agent %s has no quiet window: %s.".formatted(agent, problem.get()),
                         seals.stream().map(Recorded::id).toList()));
+            } else if (problem.isEmpty() && deadlines.isEmpty() && !history.isDropped(agent)) {
+                closing.findViolation(seals.getFirst()).ifPresent(violations::add);
             }
         }
         return violations;
@@ -84,6 +78,7 @@ record QuietWindow(RunHistory history) {
         TimeRange overdue =
                 new TimeRange(dueNs - history.plan().getStallThreshold().toNanos(), deadline.timeNs());
         return history.streams().getLastRequestNs(agent) < overdue.minNs()
+                && !closing.wasActive(deadline)
                 && findUnreadyHost(agent, overdue).isEmpty()
                 && !hasHungAlone(
                         agent,
@@ -99,11 +94,17 @@ record QuietWindow(RunHistory history) {
 
     private Optional<String> findProblem(Recorded<?> seal, boolean requiresHosts) {
         int agent = seal.getAgent();
+        // The hosts that the drain deadline has stopped run no closing workflow.
+        long idleEndNs = closing.findSubmission(agent)
+                .filter(_ -> requiresHosts)
+                .map(Recorded::timeNs)
+                .orElse(seal.timeNs());
         TimeRange window =
-                new TimeRange(seal.timeNs() - history.plan().getQuietWindow().toNanos(), seal.timeNs());
-        long silenceNs = seal.timeNs() - history.streams().getLastRequestNs(agent);
-        if (silenceNs < window.getLengthNs()) {
-            return Optional.of("it was sealed after only " + Messages.formatDuration(silenceNs) + " without a request");
+                new TimeRange(idleEndNs - history.plan().getQuietWindow().toNanos(), seal.timeNs());
+        long lastRequestNs = history.streams().getLastRequestNs(agent);
+        if (lastRequestNs > window.minNs()) {
+            return Optional.of("it had a request only " + Messages.formatDuration(seal.timeNs() - lastRequestNs)
+                    + " before the seal");
         }
         return findActiveFault(agent, window)
                 .or(() -> findCanaryLapse(agent, window))

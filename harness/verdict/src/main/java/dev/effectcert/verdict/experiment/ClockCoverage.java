@@ -1,6 +1,10 @@
 package dev.effectcert.verdict.experiment;
 
+import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.verdict.Coverage.ClockFault;
@@ -43,8 +47,11 @@ final class ClockCoverage {
     }
 
     private static ClockFault countClockFault(ActionKind action, List<ExperimentResult> results) {
-        int landedCount =
-                (int) results.stream().filter(ExperimentResult::hasLanded).count();
+        int landedCount = (int) results.stream()
+                .filter(result -> result.attempts().stream()
+                        .anyMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED
+                                && (!action.isClockJump() || hasClosed(entry.cell()))))
+                .count();
         String cause = results.stream()
                 .flatMap(result -> result.attempts().stream())
                 .flatMap(entry -> entry.attempt().records().stream())
@@ -52,6 +59,21 @@ final class ClockCoverage {
                         record.event() instanceof ClockShiftMissed miss ? Stream.of(miss.cause()) : Stream.empty())
                 .findFirst()
                 .orElse(results.isEmpty() ? "no such experiment was planned" : "no such experiment landed");
+        if (results.stream().anyMatch(ExperimentResult::hasLanded)) {
+            cause = "the cell completed no workflow after the jump, so a hang may have hidden a duplicate";
+        }
         return new ClockFault(action, landedCount, landedCount > 0 ? null : cause);
+    }
+
+    /** Returns whether the last closing workflow of {@code cell} completed {@code redeliveryHorizon} before its records end. */
+    private static boolean hasClosed(CellEvidence cell) {
+        PlannedWorkflow last = cell.getPlan().getWorkflows().getLast();
+        long latestNs = cell.getRecords().getLast().timeNs()
+                - cell.getPlan().getManifest().timings().redeliveryHorizon().toNanos();
+        return last.isClosing()
+                && cell.getRecords().stream()
+                        .anyMatch(record -> record.event() instanceof WorkflowCompleted completed
+                                && completed.workflow() == last.index()
+                                && record.timeNs() <= latestNs);
     }
 }

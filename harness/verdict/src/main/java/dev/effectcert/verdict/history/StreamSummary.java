@@ -12,6 +12,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.ClaimBounds;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
@@ -38,8 +39,12 @@ public final class StreamSummary {
     private final BitSets attemptTicksByHost = new BitSets();
     private final TreeMap<RecordId, InvalidRequest> firstInvalidRequests = new TreeMap<>();
     private final long[] lastRequestNsByAgent;
+    private final long[] lastClosingAttemptNsByAgent;
+    private final BitSet closingSteps;
 
-    private StreamSummary(int agentCount) {
+    private StreamSummary(int agentCount, BitSet closingSteps) {
+        this.closingSteps = closingSteps;
+        lastClosingAttemptNsByAgent = new long[agentCount];
         lastRequestNsByAgent = new long[agentCount];
     }
 
@@ -47,13 +52,18 @@ public final class StreamSummary {
     static StreamSummary scanStreams(
             EvidenceSource source, StepTable steps, StepSample sample, ClaimBounds claimBounds) {
         int agentCount = source.getRun().agentCount();
+        BitSet closingSteps = new BitSet();
+        source.getPlan().getWorkflows().stream()
+                .filter(PlannedWorkflow::isClosing)
+                .flatMapToInt(RunHistory::streamSteps)
+                .forEach(closingSteps::set);
         Map<Thread, StreamSummary> summariesByThread = new ConcurrentHashMap<>();
         Supplier<Consumer<EvidenceRecord>> consumers = () -> {
-            StreamSummary summary =
-                    summariesByThread.computeIfAbsent(Thread.currentThread(), _ -> new StreamSummary(agentCount));
+            StreamSummary summary = summariesByThread.computeIfAbsent(
+                    Thread.currentThread(), _ -> new StreamSummary(agentCount, closingSteps));
             return record -> summary.addRecord(record, steps, sample, claimBounds);
         };
-        StreamSummary total = new StreamSummary(agentCount);
+        StreamSummary total = new StreamSummary(agentCount, closingSteps);
         total.defects.addAll(source.getRun().listStreams().parallelStream()
                 .flatMap(stream ->
                         source
@@ -78,7 +88,8 @@ public final class StreamSummary {
             addOtherRecord(record, claimBounds);
         } else if (attempt.sender().isEngineHost()) {
             attemptTicksByHost.getBits(attempt.sender().host()).set((int) (record.timeNs() / TICK_NS));
-            addRequestTime(agent, record.timeNs());
+            long[] lastTimesNs = closingSteps.get(step) ? lastClosingAttemptNsByAgent : lastRequestNsByAgent;
+            lastTimesNs[agent] = Math.max(lastTimesNs[agent], record.timeNs());
         }
     }
 
@@ -125,6 +136,8 @@ public final class StreamSummary {
         other.firstInvalidRequests.forEach(this::addInvalidRequest);
         for (int agent = 0; agent < lastRequestNsByAgent.length; agent++) {
             addRequestTime(agent, other.lastRequestNsByAgent[agent]);
+            lastClosingAttemptNsByAgent[agent] =
+                    Math.max(lastClosingAttemptNsByAgent[agent], other.lastClosingAttemptNsByAgent[agent]);
         }
     }
 
@@ -138,9 +151,13 @@ public final class StreamSummary {
         return sequencesByAgent.getBits(agent);
     }
 
-    /** Returns the time of the last engine attempt or invalid request on {@code agent}, or 0. */
+    /** Returns the time of the last engine attempt or invalid request on {@code agent}, apart from closing workflows, or 0. */
     public long getLastRequestNs(int agent) {
         return lastRequestNsByAgent[agent];
+    }
+
+    public long getLastClosingAttemptNs(int agent) {
+        return lastClosingAttemptNsByAgent[agent];
     }
 
     public long countInvalidRequests() {

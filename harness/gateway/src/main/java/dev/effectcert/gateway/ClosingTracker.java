@@ -1,0 +1,102 @@
+package dev.effectcert.gateway;
+
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.plan.PlannedWorkflow;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Extends a {@link QuietTracker} beyond the idle window. Quiet stops accruing at that window's end, until the closing workflows have
+ * ended. Their attempts restart only the quiet that follows them. Guarded by the lock of {@link Sequencer}.
+ */
+final class ClosingTracker {
+    private static final long NONE = -1;
+
+    private record Index(int cell, int index) {}
+
+    private final QuietTracker quiet;
+    private final long windowNs;
+    private final Set<Index> closingWorkflows = new HashSet<>();
+    private final Set<Index> closingSteps = new HashSet<>();
+    /** Each is the {@link QuietTracker#getRestartCount} at that moment, so a restart of the window voids it. */
+    private long startedRound = NONE;
+
+    private long endedRound = NONE;
+    /** The quiet that had accrued at the last event of a closing workflow, or at the end of all. */
+    private long lastActivityNs;
+
+    private boolean isPastDrainDeadline;
+
+    ClosingTracker(QuietTracker quiet, Duration window, List<PlannedWorkflow> mainWorkflows) {
+        this.quiet = quiet;
+        windowNs = window.toNanos();
+        mainWorkflows.forEach(workflow -> addWorkflow(Tenant.MAIN_DEPLOYMENT, workflow));
+    }
+
+    /** Also passes {@code event} to the {@link QuietTracker}, unless it belongs to a closing workflow. */
+    void observeEvent(Event event, long timeNs) {
+        if (event instanceof InCell(int cell, WorkflowDeclared declared)) {
+            addWorkflow(cell, declared.workflow());
+        }
+        isPastDrainDeadline |= event instanceof DrainDeadlinePassed;
+        if (isClosingEvent(event)) {
+            lastActivityNs = quiet.getAccruedNs(timeNs);
+        } else {
+            quiet.observeEvent(event, timeNs);
+        }
+    }
+
+    boolean isClosingEvent(Event event) {
+        return !isPastDrainDeadline
+                && (event instanceof InCell(int cell, Event cellEvent)
+                        ? isClosingEvent(cell, cellEvent)
+                        : isClosingEvent(Tenant.MAIN_DEPLOYMENT, event));
+    }
+
+    /** Returns true once for each idle window that is full. */
+    boolean startClosing(long nowNs) {
+        if (isPastDrainDeadline || startedRound == quiet.getRestartCount() || quiet.getAccruedNs(nowNs) < windowNs) {
+            return false;
+        }
+        startedRound = quiet.getRestartCount();
+        return true;
+    }
+
+    void endClosing(long nowNs) {
+        endedRound = startedRound;
+        lastActivityNs = quiet.getAccruedNs(nowNs);
+    }
+
+    long getAccruedNs(long nowNs) {
+        long accruedNs = quiet.getAccruedNs(nowNs);
+        if (isPastDrainDeadline) {
+            return accruedNs;
+        }
+        long afterClosingNs = endedRound == quiet.getRestartCount() ? Math.max(0, accruedNs - lastActivityNs) : 0;
+        return Math.min(accruedNs, windowNs + afterClosingNs);
+    }
+
+    private boolean isClosingEvent(int cell, Event event) {
+        return switch (event) {
+            case Attempt attempt -> closingSteps.contains(new Index(cell, attempt.step()));
+            case WorkflowCompleted completed -> closingWorkflows.contains(new Index(cell, completed.workflow()));
+            default -> false;
+        };
+    }
+
+    private void addWorkflow(int cell, PlannedWorkflow workflow) {
+        if (workflow.isClosing()) {
+            closingWorkflows.add(new Index(cell, workflow.index()));
+            for (int offset = 0; offset < workflow.stepCount(); offset++) {
+                closingSteps.add(new Index(cell, workflow.firstStep() + offset));
+            }
+        }
+    }
+}

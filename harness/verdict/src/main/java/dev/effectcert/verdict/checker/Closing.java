@@ -1,0 +1,94 @@
+package dev.effectcert.verdict.checker;
+
+import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
+import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.text.Messages;
+import dev.effectcert.verdict.timeline.Recorded;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Checks that a deployment completed a workflow after its quiet window, and then stayed quiet for {@code redeliveryHorizon}. An
+ * engine whose service hangs is as silent as a correct one, and the end of a hang can itself cause a duplicate.
+ */
+record Closing(RunHistory history, boolean isCell) {
+    /** Returns the submission that ends the idle window of {@code agent}, unless the clocks have jumped. */
+    Optional<Recorded<WorkflowSubmitted>> findSubmission(int agent) {
+        return hasJumped() ? Optional.empty() : findLastSubmission(agent);
+    }
+
+    Optional<Finding> findViolation(Recorded<?> seal) {
+        int agent = seal.getAgent();
+        Recorded<WorkflowSubmitted> submission = findSubmission(agent).orElse(null);
+        if (submission == null) {
+            return needsWorkflow(agent)
+                    ? Optional.of(Finding.createForRun(
+                            Reason.QUIET_NOT_OBSERVED,
+                            "Agent %s submitted no workflow after its quiet window.".formatted(agent),
+                            seal.id()))
+                    : Optional.empty();
+        }
+        Optional<Recorded<WorkflowCompleted>> completion = history.log().findCompletion(getWorkflow(submission));
+        if (completion.isEmpty()) {
+            return Optional.of(Finding.createForRun(
+                    Reason.NEVER_QUIET,
+                    "Workflow %s followed the quiet window and did not complete, so the engine may have hung in that window."
+                            .formatted(submission.event().workflow()),
+                    submission.id()));
+        }
+        long silenceNs = seal.timeNs()
+                - Math.max(completion.get().timeNs(), history.streams().getLastClosingAttemptNs(agent));
+        return silenceNs < getHorizonNs()
+                ? Optional.of(new Finding(
+                        Reason.QUIET_NOT_OBSERVED,
+                        null,
+                        "Agent %s was sealed only %s after its closing workflow."
+                                .formatted(agent, Messages.formatDuration(Math.max(0, silenceNs))),
+                        List.of(completion.get().id(), seal.id())))
+                : Optional.empty();
+    }
+
+    /** Returns whether a closing workflow had made an attempt within {@code redeliveryHorizon} before {@code record}. */
+    boolean wasActive(Recorded<?> record) {
+        return record.timeNs() - history.streams().getLastClosingAttemptNs(record.getAgent()) < getHorizonNs();
+    }
+
+    /** The harness's own jump of the clocks can hang a correct engine. That jump then counts as not covered. */
+    private boolean hasJumped() {
+        return history.log().listEvents(ClocksShifted.class).stream()
+                .anyMatch(shift -> shift.event().host() < 0);
+    }
+
+    /** The clocks of a cell may disagree after a missed shift, and it then gets no request. */
+    private boolean needsWorkflow(int agent) {
+        return isCell
+                ? !hasJumped()
+                        && history.log().listEvents(ClockShiftMissed.class).isEmpty()
+                : history.plan().getWorkflows().stream()
+                        .anyMatch(workflow ->
+                                workflow.isClosing() && history.run().getAgentOfGroup(workflow.group()) == agent);
+    }
+
+    private Optional<Recorded<WorkflowSubmitted>> findLastSubmission(int agent) {
+        // The first submission of each workflow counts, since a start that failed is repeated.
+        return history.plan().getWorkflows().stream()
+                .filter(PlannedWorkflow::isClosing)
+                .flatMap(workflow -> history.log().findSubmission(workflow).stream())
+                .filter(submission -> submission.getAgent() == agent)
+                .reduce((_, later) -> later);
+    }
+
+    private PlannedWorkflow getWorkflow(Recorded<WorkflowSubmitted> submission) {
+        return history.plan().getWorkflows().get(submission.event().workflow());
+    }
+
+    private long getHorizonNs() {
+        return history.run().manifest().timings().redeliveryHorizon().toNanos();
+    }
+}

@@ -1,0 +1,156 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.history.RunHistory;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClosingTest {
+    private static final Experiment SINGLE = CellScript.createExperiment(ActionKind.SUBMIT_AGAIN);
+    private static final Map<Requirement, Reason> NOT_OBSERVED =
+            Map.of(Requirement.BOUNDED_REDELIVERY, Reason.QUIET_NOT_OBSERVED);
+
+    private final History history = CellScript.createHistory(Guarantee.EXACTLY_ONCE);
+    private final CellScript cell = new CellScript(history, 0).requireExperiments(SINGLE);
+    private final long closingMs = history.getClosingMs();
+    private final long windowStartMs = closingMs - history.plan.getQuietWindow().toMillis();
+
+    @BeforeEach
+    void runExperiment() {
+        new CellScript(history, 1);
+        cell.startExperiment(SINGLE).submitAgain(0).sendEffect(A, "first").endExperiment();
+        history.scriptedClosings.add(0);
+    }
+
+    @Test
+    void shouldNotPassIfNoWorkflowFollowedTheWindowOfACell() {
+        assertThat(history.judgeReasons()).isEqualTo(NOT_OBSERVED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void shouldRequireTheHorizonAfterTheCompletion(long delayMs, boolean isObserved) {
+        addEvents(closingMs, listClosingEvents().subList(0, 3));
+        addEvents(closingMs + delayMs, listClosingEvents().subList(3, 4));
+
+        assertThat(history.judgeReasons()).isEqualTo(isObserved ? Map.of() : NOT_OBSERVED);
+    }
+
+    @Test
+    void shouldRequireTheHorizonAfterAResendOfTheClosingStep() {
+        addEvents(closingMs, listClosingEvents());
+        addEvents(closingMs + 1, listClosingEvents().subList(2, 3));
+
+        assertThat(history.judgeReasons()).isEqualTo(NOT_OBSERVED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void shouldRequireAWholeWindowBeforeTheClosingWorkflow(long delayMs, boolean isObserved) {
+        List<Event> closing = CellScript.listClosingEvents(history.plan, createWorkflow(1));
+        cell.advanceTo(windowStartMs + delayMs - 20)
+                .submitWorkflow()
+                .sendEffect(A, "first")
+                .completeWorkflow();
+        addEvents(closingMs, closing);
+
+        assertThat(history.judgeReasons()).isEqualTo(isObserved ? Map.of() : NOT_OBSERVED);
+    }
+
+    @Test
+    void shouldNotCountAHungHostAtTheStartOfThatWindow() {
+        addEvents(windowStartMs + 2500, List.of(new HostStalled(B, 2_400_000_000L)));
+        addEvents(closingMs, listClosingEvents());
+
+        assertThat(history.judgeReasons()).isEqualTo(NOT_OBSERVED);
+    }
+
+    @Test
+    void shouldBlameTheEngineIfTheClosingWorkflowDoesNotComplete() {
+        addEvents(closingMs, listClosingEvents().subList(0, 2));
+
+        assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET));
+    }
+
+    @Test
+    void shouldFailARepeatOfTheClosingStep() {
+        Attempt first = (Attempt) listClosingEvents().get(2);
+        addEvents(closingMs, listClosingEvents());
+        addEvents(
+                closingMs,
+                List.of(new Attempt(first.step(), A, first.logicalId(), "second", "second", first.payload())));
+
+        assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.SINGLE_EFFECT, Reason.REPEATED_EFFECT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCoverAClockJumpOnlyIfItsCellCompletedAWorkflow(boolean isCompleted) {
+        Experiment jump = CellScript.createExperiment(ActionKind.JUMP_WALL_CLOCKS);
+        cell.requireExperiments(jump)
+                .startExperiment(jump)
+                .applyAction(0, new ClocksShifted(-1, 86_400_000_000_000L))
+                .sendEffect(A, "first")
+                .endExperiment();
+        addEvents(
+                closingMs,
+                CellScript.listClosingEvents(history.plan, createWorkflow(1)).subList(0, isCompleted ? 4 : 2));
+
+        assertThat(history.judgeReasons()).isEmpty();
+        assertThat(history.judgeRun().coverage().experiments().clockFaults())
+                .filteredOn(fault -> fault.action() == ActionKind.JUMP_WALL_CLOCKS)
+                .singleElement()
+                .matches(fault -> (fault.landed() == 1) == isCompleted);
+    }
+
+    @Test
+    void shouldRequireOneClosingWorkflowOfEachAgentOfTheMainDeployment() {
+        History main = History.createWithClosingWorkflows();
+        List<PlannedWorkflow> workflows = main.plan.getWorkflows().stream()
+                .filter(PlannedWorkflow::isClosing)
+                .toList();
+        assertThat(workflows).extracting(PlannedWorkflow::group).containsExactly(0, 1, 0, 1);
+        for (PlannedWorkflow workflow : workflows.subList(0, 2)) {
+            assertThat(main.judgeReasons()).isEqualTo(NOT_OBSERVED);
+            main.addEvents(closingMs, workflow.group(), new WorkflowSubmitted(workflow.index(), workflow.host()));
+            // Its steps may run on any agent.
+            RunHistory.streamSteps(workflow)
+                    .forEach(
+                            step -> main.addEvents(closingMs, 0, new PassingRun(main).createAttempt(step, A, "first")));
+            main.addEvents(closingMs, workflow.group(), new WorkflowCompleted(workflow.index(), List.of()));
+        }
+
+        assertThat(main.judgeReasons()).isEmpty();
+    }
+
+    private List<Event> listClosingEvents() {
+        return CellScript.listClosingEvents(history.plan, createWorkflow(0));
+    }
+
+    private static PlannedWorkflow createWorkflow(int index) {
+        return new PlannedWorkflow(index, PlannedWorkflow.Purpose.SCENARIO, 0, 0, index, 1, false, false);
+    }
+
+    private void addEvents(long timeMs, List<? extends Event> events) {
+        events.forEach(event -> history.addEvents(timeMs, 0, new InCell(0, event)));
+    }
+}
