@@ -26,7 +26,7 @@
     <dd>
       <bdi>${verdict.profile()}</bdi>, seed ${verdict.seed()}
       @if(!verdict.certifying())
-        <span class="badge inapplicable">not certifying: ${report.run().replay() == null ? "weaker than the certification profile" : "a replay of one experiment"}</span>
+        <span class="badge inapplicable">not certifying: ${report.run().replay() != null ? "a replay of one experiment" : report.run().manifest().needsNodeNamespaces() ? "no failover was tested" : "weaker than the certification profile"}</span>
       @endif
     </dd>
     <dt>Time</dt>

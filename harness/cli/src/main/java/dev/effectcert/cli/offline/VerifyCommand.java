@@ -93,7 +93,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private static String describeVerdict(Verdict verdict) {
-        return verdict.summary() + (verdict.certifying() ? "" : " The profile is not certifying.");
+        return verdict.summary() + (verdict.certifying() ? "" : " The run is not certifying.");
     }
 
     private static void printLine(String line) {

@@ -27,6 +27,7 @@ import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
@@ -199,7 +200,10 @@ public final class ProcessFacts {
                     readiness.stream().filter(ready -> ready.event().service().equals(service)));
             Fact outage = Fact.createDetected(Kind.SERVICE_OUTAGE, null, exit, detectionDelayNs, endNs);
             addFact(outage);
-            if (plan.getManifest().services().size() == 1) {
+            if (plan.getManifest().services().stream()
+                            .mapToInt(ServiceSpec::countMembers)
+                            .sum()
+                    == 1) {
                 addDowntime(plan, log, outage, exit);
             }
         }
