@@ -4,7 +4,7 @@
 Usage, where LAB_PORT (default 7400) is the first of 6 ports:
   stored_runs.py HOME DIRECTORY fill RUN_COUNT      creates the lab, and finishes runs of an engine that exits at once
   stored_runs.py HOME DIRECTORY pad STREAM_COUNT    links streams until each run has STREAM_COUNT
-  stored_runs.py HOME DIRECTORY idle SECONDS        prints the idle daemons' processor use, and the time of `lab recover`
+  stored_runs.py HOME DIRECTORY idle SECONDS        prints the idle processor use, and the time of `lab recover`
   stored_runs.py HOME DIRECTORY acks RATE           prints the ack latency at RATE effects a second
 HOME is a checkout. Several versions can measure one DIRECTORY in turn.
 """
