@@ -32,12 +32,14 @@ def check_history_not_vacuous(history: History) -> Iterator[str]:
         if run.outcome == "pass"
     ):
         yield "no passing run dropped an agent that had begun an experiment"
-    # An earlier cancellation is recorded as `HarnessFailed`.
+    # An earlier cancellation aborts the run or skips its work.
     if Round.CANCELLATIONS in history.rounds and not any(
-        run.cancel_time and run.bundle.find_records("Sealed") and not run.bundle.find_records("HarnessFailed")
+        run.cancel_time
+        and run.bundle.find_records("Sealed")
+        and not (run.bundle.find_records("HarnessFailed") or run.bundle.find_records("RemainingWorkSkipped"))
         for run in history.runs
     ):
-        yield "no cancellation was acknowledged after its run's seal"
+        yield "no cancellation was acknowledged after its run's work had ended"
 
 
 def _find_missing_cell_conditions(history: History) -> Iterator[str]:
