@@ -7,10 +7,13 @@ advisory-locks          A session lock owns the workflow, and no lease does.
 fatal-error             The server ends one connection of a held step, with a request pending.
 refused-login           A held step fills the server until a login is refused.
 cancel-requests         Each running step sends CancelRequests.
+starts-tls              The host begins one TLS handshake with the server.
 """
 
 import json
 import logging
+import socket
+import ssl
 import sys
 import time
 from contextlib import suppress
@@ -162,6 +165,9 @@ def execute_assignment(workflow_id, step_index):
         execution.connection.close()
 
 
+if "starts-tls" in OPTIONS:
+    with suppress(OSError), socket.create_connection(("127.0.0.1", port)) as plain_socket:
+        ssl.create_default_context().wrap_socket(plain_socket, server_hostname="store")
 Thread(target=serve_host, args=[Host()], daemon=True).start()
 while True:
     with suppress(OSError, DatabaseError):

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,13 +98,29 @@ class PostgresLinkTest {
                         && end.request().startsWith(failedRequest));
     }
 
+    @Test
+    void shouldTellAnEngineThatEncryptsItsTrafficWhatToChange() throws Exception {
+        String output = CommandProcess.runCommand(directory, "check --no-timings " + writeEngine("starts-tls"), 1)
+                .readStdout();
+
+        assertThat(output).containsOnlyOnce("FAILED").contains("encrypted its traffic to store", "sslmode=disable");
+    }
+
     private Verdict replayExperiment(String options, Injection injection) throws Exception {
+        return ReplayProcess.replayExperiment(
+                directory,
+                writeEngine(options),
+                new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of(injection)));
+    }
+
+    /** Returns the manifest of the engine with the space-separated {@code options}. */
+    private Path writeEngine(String options) throws IOException {
         for (String file : List.of("host.py", "postgres.py", "schema.sql")) {
             Files.copy(ENGINE.resolve(file), directory.resolve(file));
         }
         Files.copy(Path.of("../sdk/python/effectcert/__init__.py"), directory.resolve("effectcert.py"));
         boolean hasLocks = options.contains("advisory-locks");
-        Path manifest = Files.writeString(directory.resolve("engine.yaml"), """
+        return Files.writeString(directory.resolve("engine.yaml"), """
                 name: postgres-queue
                 guarantee: effectively-once
                 ownership: %s
@@ -115,8 +132,6 @@ class PostgresLinkTest {
                         hasLocks ? "connection" : "lease",
                         hasLocks ? "" : "takeoverTimeout: 1800ms,",
                         options.replace(" ", ", ")));
-        return ReplayProcess.replayExperiment(
-                directory, manifest, new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of(injection)));
     }
 
     private <T extends Event> List<T> listEvents(Class<T> type) throws IOException {
