@@ -1,6 +1,7 @@
 package dev.effectcert.variants;
 
 import dev.effectcert.reference.host.Claimer;
+import dev.effectcert.reference.host.Heartbeats;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.host.StaleClaimException;
 import dev.effectcert.reference.host.StepRunner;
@@ -19,23 +20,30 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Holds each claim by a connection to the {@link SessionService}, and sends no heartbeat. */
+/** Holds each claim by a connection to the {@link SessionService}, and renews no lease. */
 final class SessionClaimer extends Claimer {
     private final Duration maxConnectionAge;
+    private final boolean sendsPings;
     private final Set<Claim> lostClaims = ConcurrentHashMap.newKeySet();
 
-    private SessionClaimer(HostContext context, Duration maxConnectionAge) {
+    private SessionClaimer(HostContext context, Duration maxConnectionAge, boolean sendsPings) {
         super(context);
         this.maxConnectionAge = maxConnectionAge;
+        this.sendsPings = sendsPings;
     }
 
     static SessionClaimer createCorrect(HostContext context) {
-        return new SessionClaimer(context, Duration.ofNanos(Long.MAX_VALUE));
+        return new SessionClaimer(context, Duration.ofNanos(Long.MAX_VALUE), /* sendsPings= */ false);
+    }
+
+    /** For a service that ends a silent session. */
+    static SessionClaimer createWithPings(HostContext context) {
+        return new SessionClaimer(context, Duration.ofNanos(Long.MAX_VALUE), /* sendsPings= */ true);
     }
 
     /** Kind C: a pool retires the connection as idle, although its session still holds the claim of a running step. */
     static SessionClaimer createWithIdleTimeout(HostContext context) {
-        return new SessionClaimer(context, Duration.ofSeconds(3));
+        return new SessionClaimer(context, Duration.ofSeconds(3), /* sendsPings= */ false);
     }
 
     @Override
@@ -68,7 +76,9 @@ final class SessionClaimer extends Claimer {
             output.flush();
             confirmation.complete(socket.getInputStream().read() == 1);
             Thread.startVirtualThread(() -> watchSession(claim, socket));
-            executor.join(maxConnectionAge);
+            while (!executor.join(sendsPings ? Heartbeats.INTERVAL : maxConnectionAge) && sendsPings) {
+                socket.getOutputStream().write(0);
+            }
         } catch (IOException | InterruptedException _) {
             confirmation.complete(false);
         }

@@ -15,23 +15,28 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Keeps a claim for as long as the connection that presented it is open, however long its host is silent. */
+/** Keeps a claim for as long as the connection that presented it is open. An argument limits its silence, in milliseconds. */
 public final class SessionService {
     static final String NAME = "sessions";
 
     private static final int ACCEPT_BACKLOG = 1024;
 
     private final StoreClient store;
+    /** 0 for none. */
+    private final int sessionTimeoutMs;
+
     private final Set<Claim> claims = ConcurrentHashMap.newKeySet();
 
-    private SessionService(StoreClient store) {
+    private SessionService(StoreClient store, int sessionTimeoutMs) {
         this.store = store;
+        this.sessionTimeoutMs = sessionTimeoutMs;
     }
 
     public static void main(String[] arguments) throws IOException {
         HostEnvironment environment = HostEnvironment.readProcessEnvironment();
-        SessionService service =
-                new SessionService(new StoreClient(environment.getServiceAddress(HostContext.STORE_SERVICE)));
+        SessionService service = new SessionService(
+                new StoreClient(environment.getServiceAddress(HostContext.STORE_SERVICE)),
+                arguments.length == 0 ? 0 : Integer.parseInt(arguments[0]));
         try (ServerSocket listener = new ServerSocket();
                 var _ = new PeriodicTask(Heartbeats.INTERVAL, 1, service::renewLeases)) {
             listener.bind(environment.getListenAddress(), ACCEPT_BACKLOG);
@@ -48,6 +53,7 @@ public final class SessionService {
 
     private void serveConnection(Socket socket) {
         try (socket) {
+            socket.setSoTimeout(sessionTimeoutMs);
             DataInputStream input = new DataInputStream(socket.getInputStream());
             Claim claim = new Claim(input.readUTF(), input.readLong());
             claims.add(claim);
@@ -58,7 +64,7 @@ public final class SessionService {
                 claims.remove(claim);
             }
         } catch (IOException _) {
-            // A broken connection ends its session like a closed one.
+            // A broken or silent connection ends its session like a closed one.
         }
     }
 

@@ -45,6 +45,9 @@ public final class VariantStore {
             switch (partName) {
                 case "long-lease" -> policy = new StorePolicies.LongLease();
                 case "slow-compaction" -> policy = new StorePolicies.SlowCompaction();
+                case "host-clock-lease" -> policy = new HostClockLease.Policy();
+                case "overwriting-creation" -> policy = new SubmissionDefects.OverwritingCreation();
+                case "bounded-history" -> policy = new SubmissionDefects.BoundedHistory();
                 // Kind E: crash recovery truncates the outbox, like an unlogged table.
                 case "volatile-outbox" -> runRecovery(rocks -> deleteChildKeys(rocks, "delivery"));
                 case "expired-outbox" -> expireOutboxAfterOutage();

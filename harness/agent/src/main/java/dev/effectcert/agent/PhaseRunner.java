@@ -115,6 +115,7 @@ final class PhaseRunner {
                 load.awaitFaultsHealed();
                 faultLog.skipRemainingFaults();
                 workflows.finishWorkflows();
+                workflows.resubmitOldestWorkflows();
                 experiments.finishExperiments();
             }
             // The gateway measures quiet from the record of this phase's start.

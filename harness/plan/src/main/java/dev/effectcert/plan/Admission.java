@@ -21,6 +21,10 @@ final class Admission {
             checks.requireRange(
                     "timings.takeoverTimeout", timings.takeoverTimeout(), bounds.minimum(), bounds.takeoverTimeout());
         }
+        if (timings.sessionTimeout() != null) {
+            checks.requireRange(
+                    "timings.sessionTimeout", timings.sessionTimeout(), bounds.minimum(), bounds.takeoverTimeout());
+        }
         checks.requireRange(
                 "timings.recoveryDeadline", timings.recoveryDeadline(), bounds.minimum(), bounds.recoveryDeadline());
         checks.requireRange("timings.ackTimeout", timings.ackTimeout(), bounds.minimum(), bounds.ackTimeout());

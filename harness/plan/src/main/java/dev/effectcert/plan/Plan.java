@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The workflows, races and faults of a run, either drawn from its seed or decoded from its stored schedule. */
 public final class Plan {
@@ -282,6 +283,16 @@ public final class Plan {
         return Collections.max(List.of(deadline, getOverrunTime(), stepOverrun));
     }
 
+    /** Returns the declared {@code clockSkewTolerance}, or else a skew that outlasts any lease that the manifest allows. */
+    public Duration getClockSkew() {
+        Timings timings = manifest.timings();
+        return Objects.requireNonNullElse(
+                timings.clockSkewTolerance(),
+                Collections.max(List.of(
+                        timings.recoveryDeadline(),
+                        getOverrunTime().plus(getStallThreshold()).multipliedBy(2))));
+    }
+
     /** Longer ack delays and stalls are recorded. Shorter ones are well within the engine's timeouts. */
     public Duration getStallThreshold() {
         return settings.thresholds().stall();
@@ -299,7 +310,8 @@ public final class Plan {
 
     /** Lists the timeouts that a hold can make expire. */
     public static List<Duration> listTimeouts(Timings timings) {
-        return List.of(
-                timings.ackTimeout(), Objects.requireNonNullElse(timings.takeoverTimeout(), timings.ackTimeout()));
+        return Stream.of(timings.sessionTimeout(), timings.ackTimeout(), timings.takeoverTimeout())
+                .filter(Objects::nonNull)
+                .toList();
     }
 }

@@ -40,6 +40,7 @@ class ScenarioCatalogTest {
         List<Scenario> scenarios = ScenarioCatalog.listScenarios(MANIFEST, 3);
 
         assertThat(ScenarioCatalog.listScenarios(MANIFEST, 1))
+                .filteredOn(scenario -> scenario.experiment().repetition() == null)
                 .map(Scenario::name)
                 .isNotEmpty()
                 .doesNotHaveDuplicates();
@@ -47,6 +48,36 @@ class ScenarioCatalogTest {
         assertThat(scenarios)
                 .filteredOn(scenario -> scenario.name().equals("pause/after-claim"))
                 .hasSize(3);
+    }
+
+    @Test
+    void shouldAwaitTheSuccessorOfEveryHostEvenInOneRound() {
+        assertThat(listFirstHosts(MANIFEST, 1, "crash/effect-stored")).containsExactly(0, 1, 2);
+        assertThat(listFirstHosts(MANIFEST, 1, "slow-step")).containsExactly(0);
+        assertThat(listFirstHosts(MANIFEST, 4, "slow-step")).containsExactly(0, 1, 2, 0);
+        assertThat(listFirstHosts(
+                        editManifest(tree -> tree.putArray("capabilities").add("peer-links")),
+                        1,
+                        "partition/after-claim/all/both"))
+                .containsExactly(0, 1, 2, 0, 1, 2);
+    }
+
+    @Test
+    void shouldTestOnlyADeclaredClaimAhead() {
+        Manifest undeclared = editManifest(tree -> tree.putArray("capabilities").add("signals"));
+        Manifest declared = editManifest(
+                tree -> tree.put("claimsAhead", true).putArray("capabilities").add("signals"));
+
+        assertThat(listNames(undeclared, ActionKind.PAUSE_OTHER_HOSTS)).isEmpty();
+        assertThat(listNames(declared, ActionKind.PAUSE_OTHER_HOSTS))
+                .containsExactly("claims-ahead/signals/loss", "claims-ahead/signals/control");
+    }
+
+    private static List<Integer> listFirstHosts(Manifest manifest, int roundCount, String name) {
+        return ScenarioCatalog.listScenarios(manifest, roundCount).stream()
+                .filter(scenario -> scenario.name().equals(name))
+                .map(scenario -> scenario.experiment().computeFirstHost())
+                .toList();
     }
 
     @Test
@@ -69,6 +100,7 @@ class ScenarioCatalogTest {
                 .filter(scenario ->
                         scenario.experiment().injections().stream().anyMatch(injection -> injection.action() == action))
                 .map(Scenario::name)
+                .distinct()
                 .toList();
     }
 }

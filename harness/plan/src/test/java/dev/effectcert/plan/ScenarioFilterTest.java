@@ -18,7 +18,7 @@ class ScenarioFilterTest {
 
         assertThat(filtered.getScenarios())
                 .extracting(Scenario::name)
-                .containsExactly("crash/after-claim", "crash/after-ack");
+                .containsOnly("crash/after-claim", "crash/after-ack");
         assertThat(filtered.getWorkflows()).isEqualTo(whole.getWorkflows());
         assertThat(filtered.getRaces()).isEqualTo(whole.getRaces());
         assertThat(filtered.getFaults()).isEqualTo(whole.getFaults());

@@ -3,7 +3,6 @@ package dev.effectcert.report;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.protocol.manifest.Capability;
-import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.text.Formats;
 import dev.effectcert.verdict.Coverage;
@@ -81,11 +80,12 @@ final class Exclusions {
         exclusions.addAll(listClockExclusions(experiments == null ? List.of() : experiments.clockFaults()));
         if (manifest.timings().takeoverTimeout() == null) {
             exclusions.add("An owner that resumes after a takeover: the manifest declares no takeoverTimeout.");
-        } else if (manifest.guarantee() != Guarantee.EXACTLY_ONCE
-                && experiments != null
-                && experiments.clockFaults().stream().anyMatch(fault -> fault.landed() > 0)) {
+        }
+        if (experiments != null && experiments.clockFaults().stream().anyMatch(fault -> fault.landed() > 0)) {
             exclusions.add(
-                    "Clock skew above an eighth of takeoverTimeout, which can end a lease that depends on the hosts' clocks.");
+                    manifest.timings().clockSkewTolerance() == null
+                            ? "Clock skew above recoveryDeadline."
+                            : "Clock skew above the declared clockSkewTolerance.");
         }
         if (manifest.services().isEmpty()) {
             exclusions.add("Faults of a store or of the links to it: the manifest declares no service.");

@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ExclusionsTest {
     @ParameterizedTest
-    @CsvSource({"effectively-once, 1", "exactly-once, 0"})
-    void shouldNameAnUntestedDrainAndTheLimitOfTheSkew(String guarantee, int expectedSkewCount, @TempDir Path directory)
+    @CsvSource({"PT1S, the declared clockSkewTolerance", ", recoveryDeadline"})
+    void shouldNameAnUntestedDrainAndTheLimitOfTheSkew(String tolerance, String expectedLimit, @TempDir Path directory)
             throws IOException {
         ObjectNode verdict = Json.MAPPER.valueToTree(SampleRun.writeEvidence(directory, 1, 0));
         List<Coverage.ClockFault> clockFaults = List.of(new Coverage.ClockFault(ActionKind.SKEW_CLOCK_AHEAD, 1, null));
@@ -28,10 +28,7 @@ class ExclusionsTest {
                         new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, 0, false, false, true, clockFaults));
         ObjectNode run =
                 Json.MAPPER.valueToTree(RunOutput.openEvidence(directory).getRun());
-        run.withObject("manifest")
-                .put("guarantee", guarantee)
-                .withObject("timings")
-                .put("takeoverTimeout", "PT0.5S");
+        run.withObject("manifest").withObject("timings").put("clockSkewTolerance", tolerance);
 
         List<String> exclusions = Exclusions.listExclusions(
                 Verdict.decodeJson(Json.encode(verdict)), Json.decode(Json.encode(run), RunDescription.class));
@@ -39,6 +36,6 @@ class ExclusionsTest {
         assertThat(exclusions).anyMatch(text -> text.startsWith("A graceful drain"));
         assertThat(exclusions)
                 .filteredOn(text -> text.startsWith("Clock skew above"))
-                .hasSize(expectedSkewCount);
+                .containsExactly("Clock skew above " + expectedLimit + ".");
     }
 }

@@ -127,6 +127,14 @@ public enum Reason {
             UNOBSERVABLE,
             "The manifest declares stepTimeout, but no step that was held far longer ran again.",
             "Remove timings.stepTimeout, or declare the value that the engine is configured with."),
+    SESSION_TIMEOUT_NOT_OBSERVED(
+            UNOBSERVABLE,
+            "The manifest declares sessionTimeout, but no owner that was unreachable for longer lost its connection and its step.",
+            "Remove timings.sessionTimeout, or declare the value that the service or the driver is configured with."),
+    CLAIMS_AHEAD_NOT_OBSERVED(
+            UNOBSERVABLE,
+            "The manifest declares claimsAhead, but the loss of a host during a wait did not delay the waiting step.",
+            "Remove claimsAhead, unless an executor owns a step before its timer, signal or tick is due."),
     ACK_TIMEOUT_NOT_OBSERVED(
             UNOBSERVABLE,
             "A host kept waiting for a withheld ack long after ackTimeout, so its reaction to a timeout was not tested.",

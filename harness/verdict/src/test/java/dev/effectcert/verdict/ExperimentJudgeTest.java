@@ -265,6 +265,7 @@ class ExperimentJudgeTest {
                 .containsExactly(
                         new Coverage.ClockFault(ActionKind.SKEW_CLOCK_AHEAD, 1, null),
                         new Coverage.ClockFault(ActionKind.SKEW_CLOCK_BEHIND, 0, "no such experiment landed"),
+                        new Coverage.ClockFault(ActionKind.SKEW_OTHER_CLOCK_AHEAD, 0, "no such experiment was planned"),
                         new Coverage.ClockFault(ActionKind.JUMP_WALL_CLOCKS, 0, "static"),
                         new Coverage.ClockFault(ActionKind.JUMP_ALL_CLOCKS, 0, "no such experiment was planned"));
     }

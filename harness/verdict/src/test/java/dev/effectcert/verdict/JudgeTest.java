@@ -108,7 +108,7 @@ class JudgeTest {
     }
 
     @Test
-    void knownIssueSerialBranchesInReverseOrderCountAsConcurrent() {
+    void shouldBlockSerialBranchesInReverseOrder() {
         History history = History.create(Guarantee.EXACTLY_ONCE).removeEvents(GateOpened.class, _ -> true);
         var branch = history.scriptScenario(StagedWorkflows.Role.BRANCHES)
                 .holdAtGate(A, "first", 100, 3000)
@@ -117,11 +117,7 @@ class JudgeTest {
                 .holdAtGate(A, "sibling", 10, 11)
                 .sendEffect(A, "sibling", 20);
 
-        Reason reason = history.judgeRun().getResult(PARALLEL_BRANCHES).reason();
-
-        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.BRANCHES_NOT_CONCURRENT))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining(Reason.SATISFIED.toString());
+        assertThat(history.judgeRun().getResult(PARALLEL_BRANCHES).reason()).isEqualTo(Reason.BRANCHES_NOT_CONCURRENT);
     }
 
     @Test
@@ -131,6 +127,9 @@ class JudgeTest {
                 .holdAtGate(A, "first", 10, 3000)
                 .sendEffect(B, "second", 50)
                 .sendEffect(A, "first", 3010);
+        new StepScript(script.history, script.step + 1)
+                .holdAtGate(A, "sibling", 5, 20)
+                .sendEffect(A, "sibling", 30);
         script.assertReasons(PARALLEL_BRANCHES, UNJUSTIFIED_REPEAT);
         script.injectFault(Fault.Kind.LOST_REPLY, A, 20, 4000).assertReasons(PARALLEL_BRANCHES);
     }

@@ -170,6 +170,10 @@ record StagedWorkflows(History history) {
         String heldExecution = (executor.equals(OWNER) ? "first" : "held") + step;
         history.addEvents(startMs + 10, 0, new GateEntered(step, OWNER, heldExecution))
                 .addEvents(startMs + 30, 0, new GateOpened(step, OWNER, heldExecution));
+        if (role == Role.BRANCHES) {
+            history.addEvents(startMs + 2, 0, new GateEntered(step + 1, OWNER, "first" + (step + 1)))
+                    .addEvents(startMs + 15, 0, new GateOpened(step + 1, OWNER, "first" + (step + 1)));
+        }
         if (!executor.equals(OWNER)) {
             history.addEvents(startMs + 2199, 0, new GateEntered(step, executor, "first" + step));
         }
@@ -189,7 +193,7 @@ record StagedWorkflows(History history) {
         RunHistory.streamSteps(workflow).forEach(other -> {
             boolean isIndependent = workflow.branched() && Math.abs(other - step) == 1;
             history.addEvents(
-                    startMs + (isIndependent ? 5 : 2200) + other - step,
+                    startMs + (isIndependent ? (other < step ? 1 : 20) : 2200) + other - step,
                     0,
                     new PassingRun(history).createAttempt(other, executor, "first"));
         });

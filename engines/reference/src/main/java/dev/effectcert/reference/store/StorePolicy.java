@@ -3,7 +3,7 @@ package dev.effectcert.reference.store;
 import java.time.Duration;
 import java.util.List;
 
-/** Choices that affect when a takeover happens, and never the fence. The commit thread calls each method. */
+/** Choices that affect when a takeover happens or which ids are remembered, and never the fence. The commit thread calls each method. */
 public class StorePolicy {
     public Duration getLeaseDuration() {
         return StoreServer.LEASE_DURATION;
@@ -11,6 +11,16 @@ public class StorePolicy {
 
     public boolean isLeaseRenewedByCommit() {
         return true;
+    }
+
+    /** Returns whether a heartbeat that lists {@code claims} renews their leases. */
+    public boolean acceptsHeartbeat(List<Claim> claims) {
+        return true;
+    }
+
+    /** Returns whether creating {@code workflowId} again replaces the stored workflow. */
+    public boolean isReplacedByCreation(String workflowId) {
+        return false;
     }
 
     /** Runs after the replies to {@code requests} and before the next batch. Leases keep expiring meanwhile. */

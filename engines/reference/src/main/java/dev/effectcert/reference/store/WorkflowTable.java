@@ -80,7 +80,9 @@ final class WorkflowTable {
             }
             case Request.PollExpired(int limit) -> leases.pollExpired(limit);
             case Request.RenewLeases(List<Claim> claims) -> {
-                claims.stream().filter(this::isCurrent).forEach(claim -> leases.renewLease(claim.workflowId()));
+                if (policy.acceptsHeartbeat(claims)) {
+                    claims.stream().filter(this::isCurrent).forEach(claim -> leases.renewLease(claim.workflowId()));
+                }
                 yield null;
             }
         };
@@ -88,7 +90,7 @@ final class WorkflowTable {
 
     private boolean createWorkflow(Workflow workflow) throws RocksDBException {
         String workflowId = workflow.workflowId();
-        if (findRow(workflowId) != null) {
+        if (findRow(workflowId) != null && !policy.isReplacedByCreation(workflowId)) {
             return false;
         }
         // The row goes last: a definition without one does not exist.

@@ -149,6 +149,7 @@ final class AttemptEvaluator {
                     HOLD_RECEIVER_REQUESTS,
                     LOSE_REPLIES,
                     PAUSE_HOST,
+                    PAUSE_OTHER_HOSTS,
                     PARTITION_HOST,
                     RESTART_OTHER_HOST,
                     CRASH_ALL_HOSTS,
@@ -157,11 +158,13 @@ final class AttemptEvaluator {
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 AttemptRefused.class;
             case DROP_ACK, WITHHOLD_ALL_ACKS -> AckAnomaly.class;
-            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS -> ClocksShifted.class;
-            case SUBMIT_AGAIN -> WorkflowSubmitted.class;
+            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, SKEW_OTHER_CLOCK_AHEAD, JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS ->
+                ClocksShifted.class;
+            case SUBMIT_AGAIN, SUBMIT_TO_OTHER_HOST -> WorkflowSubmitted.class;
             case SEND_SIGNAL -> SignalSent.class;
             case FAIL_BODY -> BodyFailed.class;
             case DISPATCH_TO_RIVALS -> Dispatched.class;
+            case NO_FAULT -> GateEntered.class;
             case HOLD_STEP, OCCUPY_WORKERS, SATURATE_HOST, HOLD_STEP_ON_EVERY_HOST -> GateOpened.class;
         };
     }

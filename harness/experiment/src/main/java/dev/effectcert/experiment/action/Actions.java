@@ -8,6 +8,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.experiment.ActionKind;
 import java.time.Duration;
+import java.util.List;
 
 /** Maps each kind of action to its class. */
 public final class Actions {
@@ -18,6 +19,7 @@ public final class Actions {
 
         int step = context.getStep();
         CellWorkflow workflow = context.workflow().getDeclaration();
+        Duration skew = context.times().plan().getClockSkew();
         return switch (kind) {
             case DELAY_MESSAGE -> new DelayMessage(context);
             case DROP_MESSAGE -> new DropMessage(context);
@@ -40,7 +42,8 @@ public final class Actions {
             case RESET_CONNECTIONS -> new ResetConnections(context);
             case RESTART_OTHER_HOST -> endOtherHost(context, Fault.Kind.CRASH);
             case STOP_OTHER_HOST -> endOtherHost(context, Fault.Kind.STOP);
-            case CRASH_ALL_HOSTS -> new CrashAllHosts(context);
+            case CRASH_ALL_HOSTS -> new FaultOnHosts(context, Fault.Kind.CRASH, cell::isHostAvailable);
+            case PAUSE_OTHER_HOSTS -> new FaultOnHosts(context, Fault.Kind.PAUSE, host -> host != context.getHost());
             case CRASH_SERVICES -> new ProcessFault(cell.crashServices(step));
             case ANSWER_UNAVAILABLE -> new RefuseAttempt(context, Refusal.UNAVAILABLE);
             case ANSWER_TOO_MANY_REQUESTS -> new RefuseAttempt(context, Refusal.TOO_MANY_REQUESTS);
@@ -49,17 +52,23 @@ public final class Actions {
             case DROP_ACK -> new DropAck();
             case WITHHOLD_ACK -> new WithholdAck(context);
             case WITHHOLD_ALL_ACKS -> new WithholdAllAcks(context);
-            case SKEW_CLOCK_AHEAD -> new SkewClock(context, 1);
-            case SKEW_CLOCK_BEHIND -> new SkewClock(context, -1);
+            case SKEW_CLOCK_AHEAD -> new SkewClock(cell, context.getHost(), skew);
+            case SKEW_CLOCK_BEHIND -> new SkewClock(cell, context.getHost(), skew.negated());
+            case SKEW_OTHER_CLOCK_AHEAD -> new SkewClock(cell, chooseOtherHost(cell, context.getHost()), skew);
             // The jump ends every lease, so the last executor first gets the time to release its own.
             case JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS ->
                 new ClockFault(
                         cell.shiftAllClocks(Duration.ofDays(1), context.times().getHeartbeatTime()));
-            case SUBMIT_AGAIN -> new CallEveryHost(context, other -> cell.submitWorkflow(workflow, other));
-            case DISPATCH_TO_RIVALS -> new CallEveryHost(context, other -> cell.dispatchWorkflow(workflow, other));
-            case SEND_SIGNAL -> new CallEveryHost(context, context.workflow()::sendSignal);
+            case SUBMIT_AGAIN -> new CallHosts(context, other -> cell.submitWorkflow(workflow, other));
+            case SUBMIT_TO_OTHER_HOST ->
+                new CallHosts(
+                        context,
+                        List.of(chooseOtherHost(cell, context.getHost())),
+                        other -> cell.submitWorkflow(workflow, other));
+            case DISPATCH_TO_RIVALS -> new CallHosts(context, other -> cell.dispatchWorkflow(workflow, other));
+            case SEND_SIGNAL -> new CallHosts(context, context.workflow()::sendSignal);
             case FAIL_BODY -> new FailBody(context);
-            case HOLD_STEP -> new HoldStep();
+            case HOLD_STEP, NO_FAULT -> new HoldStep();
             case HOLD_STEP_ON_EVERY_HOST -> new HoldStepOnEveryHost(context);
             case OCCUPY_WORKERS -> new OccupyWorkers(context, /* freesRivals= */ false);
             case SATURATE_HOST -> new OccupyWorkers(context, /* freesRivals= */ true);

@@ -20,6 +20,7 @@ import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.ClockMode;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Cell} of real processes, and its life cycle. Thread-safe. */
 final class ProcessCell implements Cell, AutoCloseable {
-    static final int HOST_COUNT = 3;
+    static final int HOST_COUNT = Experiment.HOST_COUNT;
 
     private final Plan plan;
     private final TaskScope tasks;

@@ -7,7 +7,6 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.evidence.experiment.HostSurvival;
 import dev.effectcert.experiment.interpreter.CellExplorer;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
-import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
@@ -104,7 +103,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         Stopwatch age = new Stopwatch(cell.getRecorder());
         resetExitCounts();
         Status status = callInCell(Status.UNFINISHED, () -> {
-            explorer.runExperiment(job.experiment(), TestedWorkflow.FIRST_HOST);
+            explorer.runExperiment(job.experiment());
             cleanCell();
             ExperimentAttempt attempt = listAttempts().getLast();
             restagedAttempts.add(attempt.records().getFirst().id());
@@ -168,15 +167,9 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         if (canShiftClocks && experiment.hasClockJump()) {
             runFinalExperiment(experiment);
         } else {
-            int attemptCount = 0;
-            do {
-                restartStaleHosts();
-                explorer.runExperiment(experiment, attemptCount++ % ProcessCell.HOST_COUNT);
-                cleanCell();
-            } while (isClean
-                    && attemptCount < TakeoverAttempts.MAX_ATTEMPT_COUNT
-                    && TakeoverAttempts.lacksTakeover(
-                            cell.getManifest(), listAttempts().getLast()));
+            restartStaleHosts();
+            explorer.runExperiment(experiment);
+            cleanCell();
         }
         // A stall is recorded when it ends, so the status is derived last.
         ExperimentAttempt attempt = listAttempts().getLast();
@@ -190,7 +183,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
             cleanCell();
         }
         restartStaleHosts();
-        explorer.runExperiment(experiment, TestedWorkflow.FIRST_HOST);
+        explorer.runExperiment(experiment);
         cell.finishWorkflows();
         isClean = false;
     }

@@ -1,11 +1,15 @@
 package dev.effectcert.experiment.check;
 
 import dev.effectcert.protocol.config.Durations;
+import dev.effectcert.protocol.manifest.Capability;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,17 +23,23 @@ final class TimingReview {
     private static final long MIN_TIMING_MS = 200;
 
     private static final int RECOVERY_MARGIN = 2;
+    private static final String NOT_MEASURED = " # not measured";
+    private static final Set<Capability> WAITS = Set.of(Capability.TIMERS, Capability.SIGNALS, Capability.SCHEDULES);
 
+    private final Manifest manifest;
     private final Timings declared;
     private final boolean hasServices;
     private final List<String> problems = new ArrayList<>();
     private boolean hasConnectionOwnership;
     private @Nullable Duration takeoverTimeout;
+    private @Nullable Duration sessionTimeout;
     private Duration recoveryDeadline;
     private Duration ackTimeout;
 
     TimingReview(Manifest manifest) {
+        this.manifest = manifest;
         declared = manifest.timings();
+        sessionTimeout = declared.sessionTimeout();
         hasServices = !manifest.services().isEmpty();
         hasConnectionOwnership = manifest.hasConnectionOwnership();
         takeoverTimeout = declared.takeoverTimeout();
@@ -93,6 +103,8 @@ final class TimingReview {
         }
         if (!hasConnectionOwnership) {
             Stream.of(crashTakeover, pauseTakeover).forEach(this::reviewLease);
+        } else if (declared.stepTimeout() == null) {
+            reviewSession(pauseTakeover);
         }
         reviewRecovery(pauseTakeover);
     }
@@ -109,13 +121,26 @@ final class TimingReview {
     /** Returns the lines of a manifest that agree with every measurement. */
     String formatDeclaration() {
         StringBuilder text = new StringBuilder(hasConnectionOwnership ? "ownership: connection" : "ownership: lease");
+        if (manifest.claimsAhead() != null) {
+            text.append("\nclaimsAhead: ").append(manifest.claimsAhead()).append(NOT_MEASURED);
+        } else if (!Collections.disjoint(manifest.capabilities(), WAITS)) {
+            text.append(
+                    "\n# Add claimsAhead: true if an executor owns a step while it waits for its timer, signal or tick.");
+        }
         text.append("\ntimings:");
         appendTiming(text, "takeoverTimeout", takeoverTimeout);
         appendTiming(text, "stepTimeout", takeoverTimeout == null ? null : declared.stepTimeout());
+        appendTiming(text, "sessionTimeout", hasConnectionOwnership ? sessionTimeout : null);
         appendTiming(text, "recoveryDeadline", recoveryDeadline);
         appendTiming(text, "ackTimeout", ackTimeout);
         appendTiming(text, "redeliveryHorizon", declared.redeliveryHorizon());
-        return text.append(" # not measured").toString();
+        text.append(NOT_MEASURED);
+        appendTiming(text, "clockSkewTolerance", declared.clockSkewTolerance());
+        return text.append(
+                        declared.clockSkewTolerance() == null
+                                ? "\n  # Add clockSkewTolerance if a lease or a timeout depends on a host's wall clock."
+                                : NOT_MEASURED)
+                .toString();
     }
 
     static String formatMeasurement(Duration duration) {
@@ -129,6 +154,22 @@ final class TimingReview {
             takeoverTimeout = deriveTakeoverTimeout(takeover);
             addProblem(
                     "A step was taken over %s after its submission, but takeoverTimeout is %s.",
+                    takeover.sinceSubmission(), limit);
+        }
+    }
+
+    /** Under {@code exactly-once} no loss permits a repeat, so the setting may be omitted. */
+    private void reviewSession(Recovery takeover) {
+        Duration limit = sessionTimeout;
+        if (limit == null && manifest.guarantee() != Guarantee.EXACTLY_ONCE) {
+            sessionTimeout = deriveTakeoverTimeout(takeover);
+            addProblem(
+                    "A paused host lost its connection, and its step after %s, but sessionTimeout is not declared.",
+                    takeover.sinceFault());
+        } else if (limit != null && takeover.sinceSubmission().compareTo(limit) < 0) {
+            sessionTimeout = deriveTakeoverTimeout(takeover);
+            addProblem(
+                    "A paused host lost its step %s after its submission, but sessionTimeout is %s.",
                     takeover.sinceSubmission(), limit);
         }
     }

@@ -48,6 +48,7 @@ final class ActiveInjection {
     private final List<Gate> ownerGates;
     private @Nullable Gate awaitedGate;
     private @Nullable HeldAck successorAck;
+    private boolean isNextPointReached;
     private Runnable triggerRelease = () -> {};
     private State state = State.APPLYING;
 
@@ -102,6 +103,10 @@ final class ActiveInjection {
 
     boolean affectsHost(int host) {
         return !isHealed() && host == context.getHost();
+    }
+
+    void observeNextPoint() {
+        isNextPointReached = true;
     }
 
     void observeGate(Gate gate) {
@@ -196,7 +201,9 @@ final class ActiveInjection {
                 && switch (injection.release()) {
                     case AT_ONCE, LAST_RETRY -> true;
                     case RECOVERY_DEADLINE -> false;
+                    case NEXT_POINT -> isNextPointReached;
                     case PAST_TIMEOUTS -> stateAge.hasReached(times.getExpiryTime());
+                    case BELOW_STEP_TIMEOUT -> stateAge.hasReached(times.getHoldBelowStepTimeout());
                     // The engine itself has replaced the owner, and a longer wait would outlast the successor's
                     // ackTimeout.
                     case SUCCESSOR_AT_EFFECT ->

@@ -10,7 +10,6 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
-import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
 import dev.effectcert.experiment.trace.PointExtractor;
@@ -90,8 +89,8 @@ public final class CellExplorer {
     }
 
     /** Returns with every action healed. Whether {@code experiment} landed is derived from the cell's records. */
-    public void runExperiment(Experiment experiment, int firstDispatchHost) {
-        var _ = interpretExperiment(experiment, firstDispatchHost, /* isTraced= */ false);
+    public void runExperiment(Experiment experiment) {
+        var _ = interpretExperiment(experiment, /* isTraced= */ false);
     }
 
     /** Returns whether a fault-free workflow completes. Some checks first submit that of an earlier check again. */
@@ -109,10 +108,6 @@ public final class CellExplorer {
     }
 
     private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
-        return interpretExperiment(experiment, TestedWorkflow.FIRST_HOST, isTraced);
-    }
-
-    private Interpreter interpretExperiment(Experiment experiment, int firstDispatchHost, boolean isTraced) {
         if (needsIdleBaseline) {
             observeMessages(idleTraffic::addIdleMessage);
             Waits.sleepFor(isTraced ? times.getExpiryTime() : times.getHeartbeatTime());
@@ -134,7 +129,7 @@ public final class CellExplorer {
         if (hasFaults) {
             cell.getRecorder().recordEvent(new ExperimentStarted(experiment));
         }
-        Interpreter interpreter = new Interpreter(cell, times, idleTraffic, experiment, firstDispatchHost, isTraced);
+        Interpreter interpreter = new Interpreter(cell, times, idleTraffic, experiment, isTraced);
         cell.setListener(interpreter);
         RequestTranscript transcript =
                 new RequestTranscript(interpreter.getWorkflow().id());

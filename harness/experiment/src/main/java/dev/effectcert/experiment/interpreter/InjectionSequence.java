@@ -24,6 +24,7 @@ final class InjectionSequence {
     }
 
     ActiveInjection startNext(ActionContext context) {
+        started.forEach(ActiveInjection::observeNextPoint);
         started.add(new ActiveInjection(started.size(), planned.get(started.size()), context));
         return started.getLast();
     }

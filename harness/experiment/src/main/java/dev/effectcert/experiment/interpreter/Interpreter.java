@@ -50,7 +50,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private final Cell cell;
 
     private final HoldTimes times;
-    private final int firstDispatchHost;
+    private final int firstHost;
     private final boolean isTraced;
     /** Branches that left their gates together would interleave their messages and effects differently in each run. */
     private final boolean tracesBranches;
@@ -77,16 +77,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private int lastExecutor = TestedWorkflow.FIRST_HOST;
 
     /** If {@code isTraced}, it keeps its observations, and holds each gate after the last fault past a heartbeat. */
-    Interpreter(
-            Cell cell,
-            HoldTimes times,
-            IdleTraffic idleTraffic,
-            Experiment experiment,
-            int firstDispatchHost,
-            boolean isTraced) {
+    Interpreter(Cell cell, HoldTimes times, IdleTraffic idleTraffic, Experiment experiment, boolean isTraced) {
         this.cell = cell;
         this.times = times;
-        this.firstDispatchHost = firstDispatchHost;
+        firstHost = experiment.computeFirstHost();
         this.isTraced = isTraced;
         tracesBranches = isTraced && experiment.workflow().branched();
         injections = new InjectionSequence(experiment.injections());
@@ -125,9 +119,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
             hasStarted = true;
             passPoint(Point.SUBMISSION, new Trigger(cell.getSender(lastExecutor)));
         }
-        setup.pollSettledGate(workflow.getEffectCount(), sinceEffect).ifPresent(this::passGate);
+        setup.pollSettledGate(workflow.getEffectCount(), sinceEffect).ifPresent(gate -> {
+            workflow.openGates(other -> setup.isWaitingSibling(other, gate));
+            passGate(gate);
+        });
         injections.streamStarted().forEach(ActiveInjection::advanceInjection);
-        if (isAwaited(Point.PREVIOUS_FAULT) || (isAwaited(Point.WAIT) && waits.isAtWaitPoint())) {
+        if (isAwaited(Point.PREVIOUS_FAULT)
+                || (isAwaited(Point.WAIT) && waits.isAtWaitPoint())
+                || (isAwaited(Point.WAIT_END) && waits.isAtWaitEnd())) {
             startInjection(new Trigger(cell.getSender(lastExecutor)));
         }
         List<StoredEffect> effects = List.copyOf(earlyEffects);
@@ -355,7 +354,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** A status request can share a statement with a claim, so none is sent while the engine's own messages matter. */
     private void advanceClient() {
         if (!injections.isApplying()) {
-            workflow.advanceSubmission(firstDispatchHost, times.getSettleTime());
+            workflow.advanceSubmission(firstHost, times.getSettleTime());
         }
         boolean awaitsMessage = injections
                 .findNextPoint()

@@ -31,7 +31,9 @@ final class Setup {
         this.hostCount = hostCount;
         List<Injection> injections = experiment.injections();
         awaitsOutbox = experiment.precondition() == Precondition.NONE && needsEmptyOutbox(injections, isTraced);
-        isComplete = !awaitsOutbox && (experiment.precondition() != Precondition.SETTLED_STEP || injections.isEmpty());
+        isComplete = !awaitsOutbox
+                && (injections.isEmpty()
+                        || (experiment.precondition() != Precondition.SETTLED_STEP && !awaitsBranches()));
     }
 
     /** A message's point counts the effects so far, so those after a failed body would race with an asynchronous outbox. */
@@ -66,22 +68,41 @@ final class Setup {
     }
 
     void observeGate(Gate gate) {
-        if (!isComplete
-                && gate.step() == experiment.injections().getFirst().point().computeLatestGate()) {
+        if (!isComplete && (awaitsBranches() || gate.step() == getPointStep())) {
             settlingGates.add(gate);
         }
+    }
+
+    private boolean awaitsBranches() {
+        return experiment.precondition() == Precondition.BRANCHES_AT_GATES;
+    }
+
+    private int getPointStep() {
+        return experiment.injections().getFirst().point().computeLatestGate();
+    }
+
+    /** Returns whether {@code other} only waited for the branch at {@code gate}, and so must not be held by the fault there. */
+    boolean isWaitingSibling(Gate other, Gate gate) {
+        return awaitsBranches() && other.step() != gate.step();
     }
 
     boolean holdsGate(Gate gate) {
         return !isComplete && settlingGates.contains(gate);
     }
 
-    /** Returns, once, the latest execution at the gate whose hold has just settled the earlier steps. */
+    /** Returns, once, the latest execution at the gate whose hold has just established the precondition. */
     Optional<Gate> pollSettledGate(int effectCount, Stopwatch sinceEffect) {
         if (isComplete || settlingGates.isEmpty()) {
             return Optional.empty();
         }
         Gate gate = settlingGates.getFirst();
+        if (awaitsBranches()) {
+            isComplete = settlingGates.stream().anyMatch(other -> other.step() != gate.step())
+                    || gate.age().hasReached(times.getHoldTimeout());
+            return settlingGates.reversed().stream()
+                    .filter(held -> isComplete && held.step() == getPointStep())
+                    .findFirst();
+        }
         isComplete = awaitsOutbox
                 ? (effectCount >= gate.step() && sinceEffect.hasReached(times.getSettleTime()))
                         || gate.age().hasReached(times.getHeartbeatTime())

@@ -8,7 +8,7 @@ import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.WaitKind;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The client's part in a workflow that waits: when to send its signal, and when to delete a schedule. Not thread-safe. */
@@ -18,6 +18,7 @@ final class WaitDriver {
     private final TestedWorkflow workflow;
     private final InjectionSequence injections;
     private final Stopwatch sinceFirstEffect;
+    private final Stopwatch sinceLatestEffect;
     private boolean hasEffect;
     private boolean isScheduleHealed;
 
@@ -32,9 +33,11 @@ final class WaitDriver {
         this.workflow = workflow;
         this.injections = injections;
         sinceFirstEffect = new Stopwatch(clock);
+        sinceLatestEffect = new Stopwatch(clock);
     }
 
     void observeEffect() {
+        sinceLatestEffect.restart();
         if (!hasEffect) {
             hasEffect = true;
             sinceFirstEffect.restart();
@@ -48,6 +51,12 @@ final class WaitDriver {
 
     boolean isAtWaitPoint() {
         return hasWaited(times.getExpiryTime());
+    }
+
+    /** A timer begins after the latest effect, and the next tick is due about a period after it. */
+    boolean isAtWaitEnd() {
+        return isAtWaitPoint()
+                && sinceLatestEffect.hasReached(times.getWaitTime(kind).minus(times.getSettleTime()));
     }
 
     /** Returns how long the workflow may show no progress. A recovery may start a timer again. */
@@ -66,7 +75,10 @@ final class WaitDriver {
     /** The engine first gets time to begin the wait. Status requests mean that step 0 may have been abandoned. */
     private boolean isSignalDue() {
         return !injections.isApplying()
-                && !injections.findNextPoint().equals(Optional.of(Point.WAIT))
+                && injections
+                        .findNextPoint()
+                        .filter(List.of(Point.WAIT, Point.WAIT_END)::contains)
+                        .isEmpty()
                 && (hasEffect ? hasWaited(times.getReactionTime().multipliedBy(2)) : workflow.hasPolledStatus());
     }
 

@@ -15,6 +15,7 @@ import java.util.List;
 
 /** Starts workflows and waits for their completion. Methods are thread-safe and, except for {@link #noteAck}, block. */
 public final class WorkflowDriver implements RaceDriver {
+    private static final int RESUBMISSION_COUNT = 16;
     private static final Duration START_RETRY_DELAY = Duration.ofMillis(100);
     // The first poll after the last ack waits for the engine's completion record, which takes longer under load.
     private static final Duration IDLE_POLL_DELAY = Duration.ofMillis(2);
@@ -145,6 +146,23 @@ public final class WorkflowDriver implements RaceDriver {
                 .filter(state -> state.submitted && !state.completed.get())
                 .toList();
         context.tasks().runInParallel(unfinished, state -> runWorkflow(state.workflow.index()));
+    }
+
+    /** Submits the oldest completed workflows again, since an engine that remembers only its latest ones would run them again. */
+    public void resubmitOldestWorkflows() {
+        List<PlannedWorkflow> oldest = states.stream()
+                .filter(state -> state.completed.get() && !state.workflow.awaitsDispatch())
+                .map(state -> state.workflow)
+                .limit(RESUBMISSION_COUNT)
+                .toList();
+        Deadline deadline = computeEarliestTimeout();
+        context.tasks().runInParallel(oldest, workflow -> {
+            // A new state gives the submission its own record.
+            WorkflowState state = new WorkflowState(workflow);
+            while (!client.sendStart(state, workflow.host()) && !deadline.hasPassed()) {
+                Waits.sleepFor(START_RETRY_DELAY);
+            }
+        });
     }
 
     public void runWorkflow(int workflow) {

@@ -65,13 +65,29 @@ class TimingReviewTest {
         assertThat(review.drainProblems()).isEmpty();
     }
 
-    @Test
-    void shouldAcceptConnectionOwnershipIfTheServiceDisconnectsAPausedOwner() throws IOException {
-        TimingReview review = createReview(formatDeclaration("connection", "2s"));
+    @ParameterizedTest
+    @CsvSource({"'', 1, 2s", "'sessionTimeout: 3s,', 0, 3s", "'sessionTimeout: 8s,', 1, 2s"})
+    void shouldDeriveTheSessionTimeoutIfTheServiceDisconnectsAPausedOwner(
+            String setting, int expectedProblemCount, String expectedTimeout) throws IOException {
+        TimingReview review = createReview(formatDeclaration("connection", "2s").replace("{", "{" + setting + " "));
 
         review.reviewPause(createRecovery(50), new Recovery(Duration.ofSeconds(4), Duration.ofSeconds(4), true));
 
-        assertThat(review.drainProblems()).isEmpty();
+        assertThat(review.drainProblems())
+                .hasSize(expectedProblemCount)
+                .allMatch(problem -> problem.contains("sessionTimeout"));
+        assertThat(review.formatDeclaration()).contains("ownership: connection", "sessionTimeout: " + expectedTimeout);
+    }
+
+    @Test
+    void shouldKeepTheUnmeasuredDeclarationsOrSayWhenToAddThem() throws IOException {
+        String omitted = "capabilities: [timers]\n" + formatDeclaration("lease", "2s");
+        String declared = "claimsAhead: true\n" + omitted.replace("{", "{clockSkewTolerance: 1s, ");
+
+        assertThat(createReview(omitted).formatDeclaration()).contains("# Add claimsAhead", "# Add clockSkewTolerance");
+        assertThat(createReview(declared).formatDeclaration())
+                .contains("claimsAhead: true # not measured", "clockSkewTolerance: 1s # not measured")
+                .doesNotContain("# Add");
     }
 
     @ParameterizedTest

@@ -4,13 +4,13 @@ import static dev.effectcert.experiment.interpreter.InterpreterTest.CLAIM;
 import static dev.effectcert.experiment.interpreter.InterpreterTest.EFFECT;
 import static dev.effectcert.experiment.interpreter.InterpreterTest.GATE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
+import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.cell.HostFault;
 import dev.effectcert.experiment.interpreter.FakeCell.Response;
@@ -18,8 +18,12 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.WaitKind;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,16 +133,18 @@ class ActionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SKEW_CLOCK_AHEAD, shift 1 by 250 ms", "SKEW_CLOCK_BEHIND, shift 1 by -250 ms"})
-    void shouldSkewClockFarBelowALeaseUntilItsRelease(ActionKind action, String expectedCall) {
+    @CsvSource({"SKEW_CLOCK_AHEAD, 1, 10000", "SKEW_CLOCK_BEHIND, 1, -10000", "SKEW_OTHER_CLOCK_AHEAD, 2, 10000"})
+    void shouldSkewClockBeyondAnyLeaseUntilItsRelease(ActionKind action, int host, int expectedSkewMs) {
         FakeCell cell = new FakeCell(new Injection(GATE, action, Release.PAST_TIMEOUTS));
 
         cell.enterGate(1, 0);
         cell.advanceClock(3490);
-        assertThat(cell.calls).contains(expectedCall).doesNotContain("shift 1 by 0 ms");
+        assertThat(cell.calls)
+                .contains("shift %d by %d ms".formatted(host, expectedSkewMs))
+                .doesNotContain("shift " + host + " by 0 ms");
 
         cell.advanceClock(100);
-        assertThat(cell.calls).containsOnlyOnce("shift 1 by 0 ms");
+        assertThat(cell.calls).containsOnlyOnce("shift " + host + " by 0 ms");
     }
 
     @Test
@@ -332,17 +338,96 @@ class ActionsTest {
         assertThat(cell.listEvents(ActionApplied.class)).hasSize(2);
     }
 
-    /** Leases on each host's own wall clock pass, unless the engine declares exactly-once. */
     @Test
-    void knownIssueSkewEndsNoLease() {
-        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.SKEW_CLOCK_AHEAD, Release.PAST_TIMEOUTS));
-        cell.enterGate(1, 0);
-        long skewMs = Long.parseLong(cell.calls.getLast().replaceAll("shift 1 by (\\d+) ms", "$1"));
+    void shouldSkewClockByTheDeclaredTolerance() {
+        FakeCell cell = new FakeCell(
+                "clockSkewTolerance",
+                Duration.ofMillis(700),
+                new Injection(GATE, ActionKind.SKEW_CLOCK_BEHIND, Release.PAST_TIMEOUTS));
 
-        assertThatThrownBy(() ->
-                        assertThat(skewMs).as("skew beyond takeoverTimeout").isGreaterThan(2000))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("skew beyond takeoverTimeout");
+        cell.enterGate(1, 0);
+
+        assertThat(cell.calls).contains("shift 1 by -700 ms");
+    }
+
+    @Test
+    void shouldEndASkewedHoldFarBelowTheStepTimeout() {
+        FakeCell cell = new FakeCell(
+                "stepTimeout",
+                Duration.ofSeconds(4),
+                new Injection(GATE, ActionKind.SKEW_CLOCK_BEHIND, Release.BELOW_STEP_TIMEOUT));
+
+        FakeCell.Response gate = cell.enterGate(1, 0);
+        cell.advanceClock(990);
+        assertThat(gate.state).isEqualTo("held");
+
+        cell.advanceClock(30);
+        assertThat(gate.state).isEqualTo("sent");
+    }
+
+    @Test
+    void shouldPauseAHostForLongerThanTheSessionTimeout() {
+        FakeCell cell = new FakeCell(
+                "sessionTimeout",
+                Duration.ofSeconds(4),
+                new Injection(GATE, ActionKind.PAUSE_HOST, Release.PAST_TIMEOUTS));
+
+        cell.enterGate(1, 0);
+        cell.advanceClock(6490);
+        assertThat(cell.calls).doesNotContain("heal pause 1");
+
+        cell.advanceClock(30);
+        assertThat(cell.calls).contains("heal pause 1");
+    }
+
+    @Test
+    void shouldRecordAHoldWhenItBeginsAndSubmitToAnotherHostMeanwhile() {
+        FakeCell cell = new FakeCell(
+                new Injection(
+                        new Point(Point.Kind.REQUEST, 0, "create", Point.Filter.ANY),
+                        ActionKind.DELAY_MESSAGE,
+                        Release.COMPLETION),
+                new Injection(Point.PREVIOUS_FAULT, ActionKind.SUBMIT_TO_OTHER_HOST, Release.AT_ONCE));
+
+        cell.sendRequest(0, "create workflow-0");
+        cell.advanceClock(100);
+
+        assertThat(cell.listEvents(MessageHoldStarted.class))
+                .containsExactly(new MessageHoldStarted(cell.getSender(0), "create", true, false));
+        assertThat(cell.heldMessages).hasSize(1);
+        assertThat(cell.calls).containsExactly("submit 0 to 0", "submit 0 to 1");
+    }
+
+    @Test
+    void shouldHoldTheLaterBranchUntilItsSiblingIsAtItsGate() {
+        FakeCell cell = new FakeCell(
+                new WorkflowShape(4, true, 1, 3, 0),
+                Precondition.BRANCHES_AT_GATES,
+                new Injection(Point.atStep(Point.Kind.GATE, 1), ActionKind.HOLD_STEP, Release.AT_ONCE));
+
+        FakeCell.Response later = cell.enterGate(0, 2);
+        cell.advanceClock(5000);
+        assertThat(later.state).isEqualTo("held");
+
+        FakeCell.Response earlier = cell.enterGate(0, 1);
+        cell.advanceClock(100);
+        assertThat(List.of(earlier.state, later.state)).containsExactly("held", "sent");
+    }
+
+    @Test
+    void shouldPauseTheOtherHostsUntilTheOwnerCrashesJustBeforeItsTimerIsDue() {
+        FakeCell cell = new FakeCell(
+                WorkflowShape.createWithWait(WaitKind.LONG_TIMER),
+                Precondition.NONE,
+                new Injection(EFFECT, ActionKind.PAUSE_OTHER_HOSTS, Release.NEXT_POINT),
+                new Injection(Point.WAIT_END, ActionKind.CRASH_HOST, Release.PAST_TIMEOUTS));
+
+        cell.storeEffect(1, 0);
+        cell.advanceClock(4240);
+        assertThat(cell.calls).containsExactly("submit 0 to 0", "pause 0", "pause 2");
+
+        cell.advanceClock(30);
+        assertThat(cell.calls).contains("crash 1", "heal pause 0", "heal pause 2");
     }
 
     @Test

@@ -132,8 +132,12 @@ final class FakeCell implements Cell, Interception {
     }
 
     FakeCell(Duration redeliveryHorizon, Injection... injections) {
+        this("redeliveryHorizon", redeliveryHorizon, injections);
+    }
+
+    FakeCell(String timingName, Duration timing, Injection... injections) {
         this(
-                createHoldTimes("redeliveryHorizon", redeliveryHorizon),
+                createHoldTimes(timingName, timing),
                 /* isTraced= */ false,
                 WorkflowShape.TWO_STEPS,
                 Precondition.NONE,
@@ -148,7 +152,7 @@ final class FakeCell implements Cell, Interception {
             Injection... injections) {
         idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
         Experiment experiment = new Experiment(shape, precondition, List.of(injections));
-        interpreter = new Interpreter(this, times, idleTraffic, experiment, 0, isTraced);
+        interpreter = new Interpreter(this, times, idleTraffic, experiment, isTraced);
         interpreter.advanceExperiment();
     }
 

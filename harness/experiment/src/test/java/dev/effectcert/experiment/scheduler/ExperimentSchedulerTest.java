@@ -320,7 +320,7 @@ class ExperimentSchedulerTest {
                 .isZero();
 
         run.scheduler.dropAgent(1);
-        assertThat(run.finishRun(0)).hasSize(10);
+        assertThat(run.finishRun(0)).hasSize(11);
     }
 
     @Test

@@ -17,17 +17,24 @@ final class ActionCatalog {
     private final boolean hasServices;
     private final boolean hasTakeover;
     private final boolean hasLease;
+    private final boolean isDisplacedByHold;
     private final boolean hasRetries;
 
     ActionCatalog(Manifest manifest) {
         hasServices = !manifest.services().isEmpty();
         hasTakeover = manifest.timings().takeoverTimeout() != null;
         hasLease = hasTakeover && !manifest.hasConnectionOwnership();
+        isDisplacedByHold = hasLease || manifest.timings().sessionTimeout() != null;
         hasRetries = manifest.capabilities().contains(Capability.STEP_RETRIES);
     }
 
     boolean hasLease() {
         return hasLease;
+    }
+
+    /** Returns whether an owner that is unreachable for long enough loses its step. */
+    boolean isDisplacedByHold() {
+        return isDisplacedByHold;
     }
 
     List<Injection> listInjections(WorkflowShape workflow, List<Point> points) {
@@ -65,12 +72,15 @@ final class ActionCatalog {
                 kind == Kind.ATTEMPT;
             case DROP_ACK, WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> kind == Kind.EFFECT;
             // ClockExperiments lists these, since they share a cell and may not join other faults.
-            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS -> false;
+            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, SKEW_OTHER_CLOCK_AHEAD, JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS ->
+                false;
             case FAIL_BODY -> hasRetries && kind == Kind.GATE;
             // CapabilityEnumerator chooses their points.
             case CRASH_ALL_HOSTS, SEND_SIGNAL -> false;
-            // FaultSequences adds it after an error.
-            case HOLD_STEP_ON_EVERY_HOST -> false;
+            // FaultSequences adds these after another fault.
+            case HOLD_STEP_ON_EVERY_HOST, SUBMIT_TO_OTHER_HOST -> false;
+            // Only ClaimsAheadScenarios needs these.
+            case PAUSE_OTHER_HOSTS, NO_FAULT -> false;
             // Scenarios use these in place of the faults at traced messages.
             case STOP_HOST_BEFORE_ACK,
                     STOP_OTHER_HOST,
@@ -86,8 +96,8 @@ final class ActionCatalog {
     private List<Release> listReleases(ActionKind action, Point point) {
         return switch (action) {
             case DELAY_MESSAGE, PAUSE_HOST ->
-                hasLease ? List.of(SUCCESSOR_AT_GATE, NEXT_STEP_AT_GATE, COMPLETION) : List.of(PAST_TIMEOUTS);
-            case PARTITION_HOST -> List.of(hasLease ? SUCCESSOR_AT_GATE : PAST_TIMEOUTS);
+                isDisplacedByHold ? List.of(SUCCESSOR_AT_GATE, NEXT_STEP_AT_GATE, COMPLETION) : List.of(PAST_TIMEOUTS);
+            case PARTITION_HOST -> List.of(isDisplacedByHold ? SUCCESSOR_AT_GATE : PAST_TIMEOUTS);
             case CRASH_HOST ->
                 hasTakeover && point.kind() != Kind.COMPLETION ? List.of(AT_ONCE, SUCCESSOR_AT_GATE) : List.of(AT_ONCE);
             case STOP_HOST -> List.of(SUCCESSOR_AT_GATE);

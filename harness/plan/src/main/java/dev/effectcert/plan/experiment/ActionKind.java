@@ -21,6 +21,7 @@ public enum ActionKind {
     RESET_CONNECTIONS("reset the host's connections"),
     RESTART_OTHER_HOST("crash another host"),
     STOP_OTHER_HOST("stop another host gracefully"),
+    PAUSE_OTHER_HOSTS("pause the other hosts"),
     CRASH_ALL_HOSTS("crash every host"),
     CRASH_SERVICES("crash the services"),
     ANSWER_UNAVAILABLE("answer 503"),
@@ -32,12 +33,15 @@ public enum ActionKind {
     WITHHOLD_ALL_ACKS("withhold every ack until the retries run out"),
     SKEW_CLOCK_AHEAD("set the host's wall clock ahead"),
     SKEW_CLOCK_BEHIND("set the host's wall clock back"),
+    SKEW_OTHER_CLOCK_AHEAD("set another host's wall clock ahead"),
     JUMP_WALL_CLOCKS("move all wall clocks a day ahead"),
     JUMP_ALL_CLOCKS("move all wall and monotonic clocks at least a day ahead"),
     SUBMIT_AGAIN("submit the workflow to every host"),
+    SUBMIT_TO_OTHER_HOST("submit the workflow to another host"),
     DISPATCH_TO_RIVALS("dispatch the workflow to every host"),
     SEND_SIGNAL("send the signal to every host"),
     FAIL_BODY("make the step's body fail"),
+    NO_FAULT("apply no fault"),
     HOLD_STEP("keep the step's body running"),
     OCCUPY_WORKERS("occupy every worker"),
     SATURATE_HOST("occupy every worker of one host, beside idle rivals"),
@@ -56,7 +60,7 @@ public enum ActionKind {
 
     public ClockMode getClockMode() {
         return switch (this) {
-            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, JUMP_WALL_CLOCKS -> ClockMode.WALL;
+            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, SKEW_OTHER_CLOCK_AHEAD, JUMP_WALL_CLOCKS -> ClockMode.WALL;
             case JUMP_ALL_CLOCKS -> ClockMode.WALL_AND_MONOTONIC;
             default -> ClockMode.REAL;
         };

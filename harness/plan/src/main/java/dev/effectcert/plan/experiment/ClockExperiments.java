@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The experiments with a clock fault. The judge excuses no repeat by a clock, so a skew never accompanies a hold that is
+ * The experiments with a clock fault. No clock explains a repeat, so a skew never accompanies a hold that is
  * meant to end a lease or a {@code stepTimeout}: the skew could end either before the hold has proven it.
  */
 final class ClockExperiments {
@@ -29,8 +29,13 @@ final class ClockExperiments {
             experiments.add(createExperiment(TWO_STEPS, skew, crash));
             if (manifest.timings().stepTimeout() == null) {
                 experiments.add(createExperiment(TWO_STEPS, skew, slowStep));
-                experiments.add(createExperiment(TWO_STEPS, new Injection(gate, action, Release.PAST_TIMEOUTS)));
             }
+        }
+        // A lease ends early if the owner's clock writes it and is behind, or if a rival's clock reads it and is ahead.
+        Release hold = manifest.timings().stepTimeout() == null ? Release.PAST_TIMEOUTS : Release.BELOW_STEP_TIMEOUT;
+        for (ActionKind action :
+                List.of(ActionKind.SKEW_CLOCK_AHEAD, ActionKind.SKEW_CLOCK_BEHIND, ActionKind.SKEW_OTHER_CLOCK_AHEAD)) {
+            experiments.add(createExperiment(TWO_STEPS, new Injection(gate, action, hold)));
         }
         // No jump wakes a sleeping thread, but most periodic tasks also run when their host starts.
         Injection restart = new Injection(Point.COMPLETION, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE);

@@ -126,7 +126,7 @@ public final class Enumerator {
         }
         return switch (precondition) {
             case NONE -> true;
-            case CONTENDED -> false;
+            case CONTENDED, BRANCHES_AT_GATES -> false;
             case BURST -> workflow.equals(TWO_STEPS) && point.step() == 0;
             case SETTLED_STEP -> point.computeLatestGate() >= 1;
             case SECOND_WORKFLOW ->

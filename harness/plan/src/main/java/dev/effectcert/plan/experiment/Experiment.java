@@ -17,6 +17,9 @@ public record Experiment(
         Precondition precondition,
         List<Injection> injections,
         @Nullable Integer repetition) {
+    /** The number of hosts on which an experiment runs. */
+    public static final int HOST_COUNT = 3;
+
     private static final int ID_LENGTH = 12;
 
     public Experiment {
@@ -38,7 +41,12 @@ public record Experiment(
     }
 
     public Experiment withInjections(List<Injection> otherInjections) {
-        return new Experiment(workflow, precondition, otherInjections);
+        return new Experiment(workflow, precondition, otherInjections, repetition);
+    }
+
+    /** Returns the host that is offered the first step first. It changes with each repetition, since hosts may differ in role. */
+    public int computeFirstHost() {
+        return repetition == null ? 0 : repetition % HOST_COUNT;
     }
 
     /** Returns whether this experiment exercises retries, timers, signals or schedules, whichever {@code capability} names. */
@@ -62,7 +70,9 @@ public record Experiment(
 
     /** Returns a noun phrase for the workflow and the precondition. */
     public String describeSetup() {
-        return workflow.describeShape() + precondition.getSuffix();
+        return workflow.describeShape()
+                + precondition.getSuffix()
+                + (computeFirstHost() == 0 ? "" : ", beginning with host " + computeFirstHost());
     }
 
     /** Returns one sentence. */

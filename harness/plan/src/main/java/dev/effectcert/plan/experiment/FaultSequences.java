@@ -40,16 +40,18 @@ final class FaultSequences {
                         streamDisplacements().flatMap(this::streamFaultsBesideSuccessor),
                         streamDisplacements().flatMap(this::streamClaimsAfterOutages),
                         streamLaterTakeovers(trace),
+                        streamSlowStepsAfterDrops(trace),
                         streamSlowStepsAfterErrors(),
                         streamLongFaults(trace),
                         ActionCatalog.streamLateRetries(
-                                trace.points(), catalog.hasLease() ? COMPLETION : PAST_TIMEOUTS),
+                                trace.points(), catalog.isDisplacedByHold() ? COMPLETION : PAST_TIMEOUTS),
                         streamRepeatedCrashes(),
                         streamSlowRecoveries(),
                         streamSubmissionsAtStartup(),
                         streamRestarts(),
                         streamFaultsDuringRetries(),
                         streamRequestsDuringOutages(),
+                        streamOvertakenSubmissions(trace),
                         streamResubmissions())
                 .flatMap(sequences -> sequences)
                 .map(faults -> new Experiment(
@@ -186,6 +188,14 @@ final class FaultSequences {
                         Enumerator.createCrash(manifest, SECOND_EFFECT)));
     }
 
+    /** A host may requeue a step whose request failed, and still run it. While that body runs, no late write can explain a rival. */
+    private static Stream<List<Injection>> streamSlowStepsAfterDrops(Trace trace) {
+        Injection slowStep = new Injection(FIRST_GATE, ActionKind.HOLD_STEP, AT_ONCE);
+        return trace.points().stream()
+                .filter(point -> point.kind().isMessage() && point.step() == 0)
+                .map(point -> List.of(new Injection(point, ActionKind.DROP_MESSAGE, AT_ONCE), slowStep));
+    }
+
     /** In a shared queue, the next step need not run on the host that met the error. */
     private Stream<List<Injection>> streamSlowStepsAfterErrors() {
         Injection slowSteps = new Injection(Point.COMPLETION, ActionKind.HOLD_STEP_ON_EVERY_HOST, PAST_TIMEOUTS);
@@ -242,6 +252,15 @@ final class FaultSequences {
                 ? Stream.empty()
                 : Stream.of(ActionKind.DISPATCH_TO_RIVALS, ActionKind.SUBMIT_AGAIN)
                         .map(action -> List.of(outage, new Injection(Point.PREVIOUS_FAULT, action, AT_ONCE)));
+    }
+
+    /** A start that checks for the workflow and then creates it resets one that another submission has advanced meanwhile. */
+    private static Stream<List<Injection>> streamOvertakenSubmissions(Trace trace) {
+        Injection submission = new Injection(Point.PREVIOUS_FAULT, ActionKind.SUBMIT_TO_OTHER_HOST, AT_ONCE);
+        return trace.points().stream()
+                .filter(point -> point.kind() == Kind.REQUEST && point.step() == 0)
+                .flatMap(point -> Stream.of(SUCCESSOR_AT_GATE, NEXT_STEP_AT_GATE, COMPLETION)
+                        .map(release -> List.of(new Injection(point, ActionKind.DELAY_MESSAGE, release), submission)));
     }
 
     /** A start must also change nothing if the workflow has no owner, was given up, or is known only to the services. */

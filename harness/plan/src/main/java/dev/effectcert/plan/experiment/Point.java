@@ -21,6 +21,7 @@ public record Point(
     public static final Point SUBMISSION = atStep(Kind.SUBMISSION, 0);
     public static final Point CLAIM = atStep(Kind.CLAIM, 0);
     public static final Point WAIT = atStep(Kind.WAIT, 0);
+    public static final Point WAIT_END = atStep(Kind.WAIT_END, 0);
     public static final Point COMPLETION = atStep(Kind.COMPLETION, 0);
     public static final Point PREVIOUS_FAULT = atStep(Kind.PREVIOUS_FAULT, 0);
     public static final Comparator<Point> ORDER_WITHOUT_FILTER = Comparator.comparingInt(Point::step)
@@ -46,6 +47,8 @@ public record Point(
         ACK,
         /** The effect is older than a lease, and the next step awaits its timer, its signal or its tick. */
         WAIT,
+        /** Later in that wait: the timer or the tick is about to be due, or the signal to be sent. */
+        WAIT_END,
         /** A status response has shown the workflow complete. */
         COMPLETION,
         /** The previous fault has just been applied. */
@@ -102,6 +105,7 @@ public record Point(
             case EFFECT -> "between the effect of step " + step + " and its ack";
             case ACK -> "at the first reply after the ack of step " + step;
             case WAIT -> "in the wait after step " + step;
+            case WAIT_END -> "just before the wait after step " + step + " ends";
             case COMPLETION -> "after completion";
             case PREVIOUS_FAULT -> "at once";
         };

@@ -7,6 +7,8 @@ public enum Precondition {
     CONTENDED(" whose first step is dispatched to each host in turn"),
     /** The last gate before the point is held for longer than a lease, which settles the steps before it. */
     SETTLED_STEP(" with a settled step"),
+    /** Each of two parallel branches is held at its gate until the other has entered its own. */
+    BRANCHES_AT_GATES(" that wait at their gates together"),
     /** Other workflows wait at their gates throughout, one on each host that takes one. */
     SECOND_WORKFLOW(" beside a second workflow that waits at its gate"),
     /** Other workflows are submitted at the same moment and are not held, so that one poll can claim them with it. */

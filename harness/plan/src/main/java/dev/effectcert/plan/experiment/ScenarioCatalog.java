@@ -39,11 +39,14 @@ public final class ScenarioCatalog {
     private static final Injection LATE_DISPATCH = new Injection(Point.COMPLETION, DISPATCH_TO_RIVALS, AT_ONCE);
     private static final Injection LATE_SERVICE_CRASH = new Injection(Point.COMPLETION, CRASH_SERVICES, AT_ONCE);
 
+    /** No host can replace the one that stores a workflow, and only one scenario shows the recovery from a partition. */
+    private static final int SHARDED_ROUND_COUNT = 2 * Experiment.HOST_COUNT;
+
     private final Manifest manifest;
 
     private final boolean hasServices;
     private final boolean hasTakeover;
-    private final boolean hasLease;
+    private final boolean isDisplacedByHold;
     private final ActionKind displacement;
     private final Point afterAck;
     private final List<Scenario> scenarios = new ArrayList<>();
@@ -53,19 +56,43 @@ public final class ScenarioCatalog {
 
         hasServices = !manifest.services().isEmpty();
         hasTakeover = manifest.timings().takeoverTimeout() != null;
-        hasLease = new ActionCatalog(manifest).hasLease();
-        displacement = hasLease ? PAUSE_HOST : RESET_CONNECTIONS;
+        ActionCatalog actions = new ActionCatalog(manifest);
+        isDisplacedByHold = actions.isDisplacedByHold();
+        displacement = actions.hasLease() ? PAUSE_HOST : RESET_CONNECTIONS;
         afterAck = hasServices ? Point.atStep(Point.Kind.ACK, 0) : Point.atStep(Point.Kind.GATE, 1);
     }
 
+    /** Each round begins with another host. Some scenarios have more rounds than {@code roundCount}, so that every host is their owner. */
     public static List<Scenario> listScenarios(Manifest manifest, int roundCount) {
-        List<Scenario> round = new ScenarioCatalog(manifest).listRound();
-        return IntStream.range(0, roundCount)
+        ScenarioCatalog catalog = new ScenarioCatalog(manifest);
+        List<Scenario> round = catalog.listRound();
+        int maxRoundCount = roundCount == 0 ? 0 : Math.max(roundCount, SHARDED_ROUND_COUNT);
+        return IntStream.range(0, maxRoundCount)
                 .boxed()
                 .flatMap(number -> round.stream()
+                        .filter(scenario ->
+                                number < Math.max(roundCount, catalog.countMinimumRounds(scenario.experiment())))
                         .map(scenario -> new Scenario(
                                 scenario.name(), scenario.experiment().withRepetition(number), scenario.required())))
                 .toList();
+    }
+
+    /** An engine may be unable to replace one of its hosts, and a scenario that awaits a successor then tests nothing on that owner. */
+    private int countMinimumRounds(Experiment experiment) {
+        if (experiment.workflow().waitKind() != null) {
+            return ClaimsAheadScenarios.ROUND_COUNT;
+        }
+        Injection first = experiment.injections().getFirst();
+        boolean isOwnerDisplaced = switch (first.action()) {
+            case CRASH_HOST, RESET_CONNECTIONS -> hasTakeover;
+            case PAUSE_HOST, PARTITION_HOST, PARTITION_FROM_ALL, HOLD_SERVICE_REQUESTS -> isDisplacedByHold;
+            default -> false;
+        };
+        if (!isOwnerDisplaced || !first.release().awaitsEvent()) {
+            return 1;
+        }
+        boolean mayBeSharded = manifest.capabilities().contains(Capability.PEER_LINKS);
+        return mayBeSharded && first.action() == PARTITION_FROM_ALL ? SHARDED_ROUND_COUNT : Experiment.HOST_COUNT;
     }
 
     /** The longest come first. Owners are displaced last, so that no later crash kills one that is slow to continue. */
@@ -75,6 +102,7 @@ public final class ScenarioCatalog {
         addFault("stop/after-claim", GATE, STOP_HOST, COMPLETION);
         addFault("crash/after-claim", GATE, CRASH_HOST, COMPLETION);
         addFault("pause/after-claim", GATE, PAUSE_HOST, COMPLETION);
+        scenarios.addAll(ClaimsAheadScenarios.listScenarios(manifest));
         addRestarts();
         if (manifest.capabilities().contains(Capability.PARALLEL_BRANCHES)) {
             addBranches();
@@ -117,8 +145,8 @@ public final class ScenarioCatalog {
 
     private void addPausesAndResets() {
         addFault("withheld-ack/effect-stored", EFFECT, WITHHOLD_ACK, PAST_TIMEOUTS);
-        addFault("pause/effect-stored", EFFECT, PAUSE_HOST, chooseRelease(hasLease));
-        addFault("pause/after-ack", afterAck, PAUSE_HOST, chooseRelease(hasLease));
+        addFault("pause/effect-stored", EFFECT, PAUSE_HOST, chooseRelease(isDisplacedByHold));
+        addFault("pause/after-ack", afterAck, PAUSE_HOST, chooseRelease(isDisplacedByHold));
         if (hasTakeover) {
             addFault("stale-owner", GATE, displacement, SUCCESSOR_AT_EFFECT);
         }
@@ -129,7 +157,7 @@ public final class ScenarioCatalog {
     }
 
     private void addPartitions() {
-        addFault("partition/after-claim/all/both", GATE, PARTITION_FROM_ALL, chooseRelease(hasLease));
+        addFault("partition/after-claim/all/both", GATE, PARTITION_FROM_ALL, chooseRelease(isDisplacedByHold));
         addFault("partition/after-claim/witness/from-host", GATE, HOLD_RECEIVER_REQUESTS, PAST_TIMEOUTS);
         addFault("partition/effect-stored/all/to-host", EFFECT, HOLD_INCOMING_TRAFFIC, PAST_TIMEOUTS);
         if (manifest.capabilities().contains(Capability.PEER_LINKS)) {
@@ -139,7 +167,7 @@ public final class ScenarioCatalog {
 
     private void addBranches() {
         Injection slowBranch = new Injection(Point.atStep(Point.Kind.GATE, 1), HOLD_STEP, AT_ONCE);
-        addBranched("parallel-branches", Precondition.NONE, List.of(slowBranch));
+        addBranched("parallel-branches", Precondition.BRANCHES_AT_GATES, List.of(slowBranch));
         for (int branch : List.of(1, 2)) {
             addBranched(
                     "branch-crash/" + branch,
@@ -169,8 +197,12 @@ public final class ScenarioCatalog {
     }
 
     private void addServiceLinkFaults() {
-        addFault("partition/after-claim/services/from-host", GATE, HOLD_SERVICE_REQUESTS, chooseRelease(hasLease));
-        addFault("partition/effect-stored/services/both", EFFECT, PARTITION_HOST, chooseRelease(hasLease));
+        addFault(
+                "partition/after-claim/services/from-host",
+                GATE,
+                HOLD_SERVICE_REQUESTS,
+                chooseRelease(isDisplacedByHold));
+        addFault("partition/effect-stored/services/both", EFFECT, PARTITION_HOST, chooseRelease(isDisplacedByHold));
         addFault("lost-reply/claim-entry", Point.CLAIM, LOSE_REPLIES, AT_ONCE);
         addFault("lost-reply/after-claim", GATE, LOSE_REPLIES, AT_ONCE);
         addFault("lost-reply/effect-stored", EFFECT, LOSE_REPLIES, AT_ONCE);

@@ -27,7 +27,8 @@ public final class SurvivedFaults {
                 && experiment.findClockAction().isEmpty()
                 && experiment.repetition() == null
                 && (experiment.precondition() == Precondition.NONE
-                        || experiment.precondition() == Precondition.CONTENDED);
+                        || experiment.precondition() == Precondition.CONTENDED
+                        || experiment.precondition() == Precondition.BRANCHES_AT_GATES);
     }
 
     /** Returns whether {@code experiment} is among these and is expected to cause no restart. If it runs last, it runs once. */

@@ -54,6 +54,10 @@ class EnumeratorTest {
                         ActionKind.FAIL_BODY,
                         ActionKind.SKEW_CLOCK_AHEAD,
                         ActionKind.SKEW_CLOCK_BEHIND,
+                        ActionKind.SKEW_OTHER_CLOCK_AHEAD,
+                        ActionKind.PAUSE_OTHER_HOSTS,
+                        ActionKind.NO_FAULT,
+                        ActionKind.SUBMIT_TO_OTHER_HOST,
                         ActionKind.JUMP_WALL_CLOCKS,
                         ActionKind.JUMP_ALL_CLOCKS)));
         assertThat(experiments)
@@ -62,6 +66,24 @@ class EnumeratorTest {
                 .containsAll(POINTS);
         assertThat(withScenarios).map(Experiment::precondition).contains(Precondition.values());
         assertThat(experiments).map(Experiment::computeId).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shouldRequireASecondSubmissionWhileEachRequestBeforeTheFirstEffectIsHeld() {
+        Point creation = new Point(Point.Kind.REQUEST, 0, "create ?", Point.Filter.NAMES_WORKFLOW);
+        Trace trace = new Trace(
+                TRACE.base(),
+                Stream.concat(POINTS.stream(), Stream.of(creation)).toList(),
+                true,
+                false);
+
+        assertThat(Enumerator.listRequired(createManifest(null), trace))
+                .filteredOn(experiment -> experiment.injections().getLast().action() == ActionKind.SUBMIT_TO_OTHER_HOST)
+                .map(experiment -> experiment.injections().getFirst())
+                .containsExactly(
+                        new Injection(creation, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE),
+                        new Injection(creation, ActionKind.DELAY_MESSAGE, Release.NEXT_STEP_AT_GATE),
+                        new Injection(creation, ActionKind.DELAY_MESSAGE, Release.COMPLETION));
     }
 
     @Test

@@ -79,7 +79,7 @@ final class RepeatDiagnosis {
     private Optional<LikelyCause> explainByAction(ActionKind action) {
         return Optional.ofNullable(
                 switch (action) {
-                    case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND -> LikelyCause.CLOCK_COMPARISON;
+                    case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, SKEW_OTHER_CLOCK_AHEAD -> LikelyCause.CLOCK_COMPARISON;
                     case RACE_POLLS, STAGGER_POLLS ->
                         injections.size() > 1 ? LikelyCause.NON_ATOMIC_TAKEOVER : LikelyCause.NON_ATOMIC_CLAIM;
                     case OCCUPY_WORKERS -> LikelyCause.LEASE_EXPIRED_IN_QUEUE;

@@ -8,7 +8,6 @@ import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
-import dev.effectcert.verdict.timeline.Recorded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +20,7 @@ final class ParallelBranchesChecker implements Checker {
 
     private final RunHistory history;
     private final List<RecordId> openings = new ArrayList<>();
-    private Optional<Recorded<GateOpened>> firstBranchOpening = Optional.empty();
+    private Optional<StepRecords> firstBranch = Optional.empty();
     private boolean hasConcurrentBranches;
 
     ParallelBranchesChecker(RunHistory history) {
@@ -38,16 +37,23 @@ final class ParallelBranchesChecker implements Checker {
         PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
         int index = step.getStep() - workflow.firstStep();
         if (workflow.branched() && index == FIRST_BRANCH) {
-            firstBranchOpening = step.listEvents(GateOpened.class).stream().findFirst();
-            firstBranchOpening.ifPresent(opening -> openings.add(opening.id()));
-        } else if (workflow.branched() && index == SECOND_BRANCH) {
-            // An engine may commit and send the effects of both branches together.
-            List<Recorded<?>> activity = new ArrayList<>(step.getAttempts());
-            activity.addAll(step.listEvents(GateEntered.class));
-            hasConcurrentBranches |= firstBranchOpening.stream()
-                    .anyMatch(opening -> activity.stream()
-                            .anyMatch(record -> history.clocks().isBefore(record, opening)));
+            firstBranch = Optional.of(step);
+            step.listEvents(GateOpened.class).stream().findFirst().ifPresent(opening -> openings.add(opening.id()));
+        } else if (workflow.branched()
+                && index == SECOND_BRANCH
+                && !step.getAttempts().isEmpty()) {
+            hasConcurrentBranches |= firstBranch
+                    .filter(sibling -> entersBeforeOpening(step, sibling) && entersBeforeOpening(sibling, step))
+                    .isPresent();
         }
+    }
+
+    /** Returns whether {@code step} entered its gate before that of {@code sibling} first opened. */
+    private boolean entersBeforeOpening(StepRecords step, StepRecords sibling) {
+        return sibling.listEvents(GateOpened.class).stream()
+                .limit(1)
+                .anyMatch(opening -> step.listEvents(GateEntered.class).stream()
+                        .anyMatch(entry -> history.clocks().isBefore(entry, opening)));
     }
 
     @Override
@@ -63,7 +69,7 @@ final class ParallelBranchesChecker implements Checker {
             findings.accept(new Finding(
                     Reason.BRANCHES_NOT_CONCURRENT,
                     null,
-                    "%s branches were held at the gate, and no sibling ran before the gate opened."
+                    "%s branches were held at the gate, and none waited there together with its sibling."
                             .formatted(openings.size()),
                     openings));
         }

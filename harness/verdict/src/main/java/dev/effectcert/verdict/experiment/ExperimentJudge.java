@@ -6,6 +6,7 @@ import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.checker.CellChecker;
@@ -19,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges the cells of a run, in parallel, and derives which experiments landed. A pure function of the evidence. */
 public final class ExperimentJudge {
@@ -60,6 +62,8 @@ public final class ExperimentJudge {
         coverage.checkCoverage(
                 results.values(),
                 finding -> findings.add(new JudgedCells.RowFinding(Requirement.SINGLE_EFFECT, finding)));
+        checkDeclarations(run.manifest(), scenarios, judged)
+                .forEach(finding -> findings.add(new JudgedCells.RowFinding(Requirement.SINGLE_EFFECT, finding)));
         return new JudgedCells(
                 cells,
                 results,
@@ -73,6 +77,18 @@ public final class ExperimentJudge {
                         .mapToLong(CellChecker::countAbandonedSteps)
                         .sum(),
                 coverage.countExperiments(results.values()));
+    }
+
+    private static Stream<Finding> checkDeclarations(
+            Manifest manifest, Map<Experiment, Scenario> scenarios, List<JudgedCell> cells) {
+        List<ExperimentAttempt> landedScenarios = cells.stream()
+                .flatMap(cell -> cell.getAttempts().stream())
+                .filter(attempt -> attempt.status() == ExperimentAttempt.Status.LANDED
+                        && scenarios.containsKey(attempt.experiment()))
+                .toList();
+        return Stream.concat(
+                SessionTimeoutChecker.checkDeclaration(manifest, landedScenarios).stream(),
+                ClaimsAheadChecker.checkDeclaration(manifest, landedScenarios).stream());
     }
 
     private static SortedMap<String, ExperimentResult> collectResults(

@@ -53,6 +53,14 @@ public record HoldTimes(Plan plan) {
         return plan.getOverrunTime().plus(getReactionTime());
     }
 
+    /** Returns the expiry time, or a quarter of {@code stepTimeout} if that is shorter. */
+    public Duration getHoldBelowStepTimeout() {
+        Duration stepTimeout = getTimings().stepTimeout();
+        return stepTimeout == null
+                ? getExpiryTime()
+                : Collections.min(List.of(getExpiryTime(), stepTimeout.dividedBy(4)));
+    }
+
     /** Returns the timeout of every wait for the engine while an action is in effect. */
     public Duration getHoldTimeout() {
         return Collections.max(List.of(plan.getLiveOwnerHold(), getExpiryTime()));
@@ -69,7 +77,8 @@ public record HoldTimes(Plan plan) {
             case null -> Duration.ZERO;
             case SIGNAL -> Duration.ZERO;
             case SHORT_TIMER -> getReactionTime();
-            case LONG_TIMER -> getExpiryTime().plus(getReactionTime());
+            // The judge allows a timer to be one reaction time early.
+            case LONG_TIMER -> getExpiryTime().plus(getReactionTime().multipliedBy(2));
             case TICK -> TickSchedules.choosePeriod(getTimings());
         };
     }

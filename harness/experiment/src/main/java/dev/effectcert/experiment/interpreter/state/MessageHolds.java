@@ -2,6 +2,7 @@ package dev.effectcert.experiment.interpreter.state;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.trace.IdleTraffic;
@@ -45,9 +46,24 @@ public final class MessageHolds {
 
     /** Returns the decision that the interceptor must give for {@code message}. */
     public Decision holdMessage(Message message) {
-        senders.put(message.id(), cell.getSender(message.host()));
-        message.peer().ifPresent(peer -> peers.put(message.id(), cell.getSender(peer)));
+        boolean isRequest = message.kind() == Message.Kind.REQUEST;
+        Sender sender = cell.getSender(message.host());
+        senders.put(message.id(), sender);
+        recordHoldStart(message, sender, isRequest);
+        message.peer().ifPresent(host -> {
+            Sender peer = cell.getSender(host);
+            peers.put(message.id(), peer);
+            if (!peer.equals(sender)) {
+                recordHoldStart(message, peer, !isRequest);
+            }
+        });
         return Decision.HOLD;
+    }
+
+    /** The records of an agent that is lost during a hold then still show that hold. */
+    private void recordHoldStart(Message message, Sender sender, boolean fromHost) {
+        cell.getRecorder()
+                .recordEvent(new MessageHoldStarted(sender, message.shape(), fromHost, isIdleTraffic(message)));
     }
 
     /** Releases {@code messages} together, and completes once their holds are recorded. */

@@ -83,15 +83,17 @@ public sealed class TestedWorkflow permits TestedSchedule {
     }
 
     /** Sends the start request, or repeats one that failed. Step 0 may need a dispatch to recover, so those go on until step 1 runs. */
-    public void advanceSubmission(int firstDispatchHost, Duration dispatchInterval) {
+    public void advanceSubmission(int firstHost, Duration dispatchInterval) {
         if (submission == null) {
-            submission = new Submission(cell, FIRST_HOST, host -> cell.submitWorkflow(declaration, host));
+            // The submitting host may store the workflow, so an owner must also be another one.
+            submission = new Submission(
+                    cell, awaitsDispatch ? FIRST_HOST : firstHost, host -> cell.submitWorkflow(declaration, host));
         }
         submission.retryIfFailed();
         if (dispatch != null && enteredSteps.length() <= 1 && stepsWithEffect.length() <= 1 && !isCompleted()) {
             dispatch.repeatAfter(dispatchInterval);
         } else if (dispatch == null && awaitsDispatch && isAccepted()) {
-            dispatch = new Submission(cell, firstDispatchHost, host -> cell.dispatchWorkflow(declaration, host));
+            dispatch = new Submission(cell, firstHost, host -> cell.dispatchWorkflow(declaration, host));
         }
     }
 

@@ -7,17 +7,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Sends one start request or dispatch to all hosts at once, and again while every host fails it. */
-final class CallEveryHost implements Action {
-    private final int hostCount;
+/** Sends one start request or dispatch to several hosts at once, and again while each of them fails it. */
+final class CallHosts implements Action {
+    private final List<Integer> hosts;
     private final IntFunction<CompletableFuture<Boolean>> request;
     private final Stopwatch requestAge;
     private final Duration briefHold;
     private List<CompletableFuture<Boolean>> responses;
 
-    CallEveryHost(ActionContext context, IntFunction<CompletableFuture<Boolean>> request) {
+    /** Calls every host. */
+    CallHosts(ActionContext context, IntFunction<CompletableFuture<Boolean>> request) {
+        this(context, IntStream.range(0, context.cell().getHostCount()).boxed().toList(), request);
+    }
+
+    CallHosts(ActionContext context, List<Integer> hosts, IntFunction<CompletableFuture<Boolean>> request) {
         this.request = request;
-        hostCount = context.cell().getHostCount();
+        this.hosts = hosts;
         requestAge = context.startStopwatch();
         briefHold = context.times().getBriefHold();
         responses = sendRequests();
@@ -46,6 +51,6 @@ final class CallEveryHost implements Action {
 
     private List<CompletableFuture<Boolean>> sendRequests() {
         requestAge.restart();
-        return IntStream.range(0, hostCount).mapToObj(request).toList();
+        return hosts.stream().map(request::apply).toList();
     }
 }

@@ -5,25 +5,26 @@ import dev.effectcert.experiment.cell.HostFault;
 import dev.effectcert.plan.Fault;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Crashes every available host at once, so that only the services know of a wait. */
-final class CrashAllHosts implements Action {
-    private final List<ProcessFault> crashes;
+/** Crashes or pauses several hosts at once. */
+final class FaultOnHosts implements Action {
+    private final List<ProcessFault> faults;
 
-    CrashAllHosts(ActionContext context) {
+    FaultOnHosts(ActionContext context, Fault.Kind kind, IntPredicate isTarget) {
         Cell cell = context.cell();
-        crashes = IntStream.range(0, cell.getHostCount())
-                .filter(cell::isHostAvailable)
+        faults = IntStream.range(0, cell.getHostCount())
+                .filter(isTarget)
                 .mapToObj(host -> new ProcessFault(cell.injectFault(
-                        new HostFault(Fault.Kind.CRASH, host, Fault.Anchor.WORKFLOW_STARTED, context.getStep(), null))))
+                        new HostFault(kind, host, Fault.Anchor.WORKFLOW_STARTED, context.getStep(), null))))
                 .toList();
     }
 
     @Override
     public Status confirmAction() {
-        Set<Status> statuses = crashes.stream().map(Action::confirmAction).collect(Collectors.toSet());
+        Set<Status> statuses = faults.stream().map(Action::confirmAction).collect(Collectors.toSet());
         if (statuses.contains(Status.PENDING)) {
             return Status.PENDING;
         }
@@ -32,7 +33,7 @@ final class CrashAllHosts implements Action {
 
     @Override
     public boolean healAction() {
-        // No short circuit, so that the hosts start together.
-        return crashes.stream().map(Action::healAction).reduce(true, Boolean::logicalAnd);
+        // No short circuit, so that the hosts continue together.
+        return faults.stream().map(Action::healAction).reduce(true, Boolean::logicalAnd);
     }
 }
