@@ -37,7 +37,7 @@ final class CapabilityEnumerator {
         Stream<Experiment> experiments = Stream.concat(
                         streamSequences(new ActionCatalog(manifest), trace), streamLateRetries(trace))
                 .filter(faults ->
-                        isRequired == trace.isDeterministic(faults.getLast().point()))
+                        isRequired == faults.stream().map(Injection::point).allMatch(trace::isDeterministic))
                 .map(trace.base()::withInjections)
                 .distinct();
         boolean needsWesternSchedule = isRequired && trace.base().workflow().waitKind() == WaitKind.TICK;

@@ -61,6 +61,25 @@ class CapabilityEnumeratorTest {
                                 new Injection(Point.PREVIOUS_FAULT, ActionKind.RESET_CONNECTIONS, Release.AT_ONCE))));
     }
 
+    /** A polled request has as many variants as its wait happened to allow. */
+    @Test
+    void shouldRunButNotRequireASequenceThatBeginsAtAVariant() {
+        Point variant = new Point(Point.Kind.REPLY, 1, "wake ?", Point.Filter.NAMES_WORKFLOW, 7);
+        Experiment base = new Experiment(WorkflowShape.createWithWait(WaitKind.SIGNAL), Precondition.NONE, List.of());
+        Trace trace = new Trace(base, List.of(WAKE_UP, variant), true, false);
+
+        assertThat(Enumerator.listRequired(MANIFEST, trace))
+                .flatMap(Experiment::injections)
+                .map(Injection::point)
+                .contains(WAKE_UP)
+                .doesNotContain(variant);
+        assertThat(Enumerator.listOptional(MANIFEST, trace, 1, 0))
+                .map(Experiment::injections)
+                .contains(List.of(
+                        new Injection(variant, ActionKind.PARTITION_HOST, Release.PAST_TIMEOUTS),
+                        new Injection(Point.PREVIOUS_FAULT, ActionKind.RESET_CONNECTIONS, Release.AT_ONCE)));
+    }
+
     @Test
     void shouldAwaitNoEventInSchedule() {
         Experiment schedule = new Experiment(WorkflowShape.createWithWait(WaitKind.TICK), Precondition.NONE, List.of());
