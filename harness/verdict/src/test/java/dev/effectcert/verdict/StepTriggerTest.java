@@ -102,6 +102,16 @@ class StepTriggerTest {
         }
     }
 
+    /** The successor begins a whole lease after the step was due, when a claim at that time would have expired. */
+    @ParameterizedTest
+    @CsvSource({"true, EXPLAINED_REPEAT", ", UNDECLARED_SETTING", "false, UNJUSTIFIED_REPEAT"})
+    void shouldNotLetAPausedHostClaimAStepThatFallsDue(Boolean claimsAhead, Reason expected) {
+        Manifest manifest = RepeatScripts.changeManifest(fields -> fields.put("claimsAhead", claimsAhead));
+        runTwice(scriptWait(WaitKind.LONG_TIMER, manifest), DUE_MS + 3000, B, DUE_MS + 2100)
+                .injectFault(Fault.Kind.PAUSE, A, DUE_MS - 1000, DUE_MS + 2990)
+                .assertRepeat(expected);
+    }
+
     @ParameterizedTest
     @EnumSource
     void shouldExplainAnOwnerWhoseLeaseEndedInTheWaitUnnoticed(WaitKind kind) {

@@ -23,13 +23,14 @@ record Chain(List<Ownership> owners, List<Loss> losses, long claimNs) {
         return new Chain(owners, Stream.concat(losses.stream(), Stream.of(loss)).toList(), claimNs);
     }
 
-    /** A crashed service grants no claim, and a paused host gets its step back only through a long poll. */
+    /** A crashed service grants no claim, and a paused host gets a step back, or one that falls due, only through a long poll. */
     Chain withOwner(Ownership owner, long earliestClaimNs) {
         boolean hasLostStep = losses.stream().anyMatch(loss -> loss.executor().equals(owner.executor()));
         long grantNs = owner.streamFacts(Kind.SERVICES_DOWN, Kind.PAUSE)
                 .filter(fault -> fault.period().containsTime(earliestClaimNs))
                 .filter(fault -> fault.kind() != Kind.PAUSE
-                        || (hasLostStep && !owner.claim().isPolling(earliestClaimNs)))
+                        || ((hasLostStep || fault.getStartNs() < owner.claim().dueBoundNs())
+                                && !owner.claim().isPolling(earliestClaimNs)))
                 .mapToLong(Fact::getEndNs)
                 .reduce(earliestClaimNs, Math::max);
         return new Chain(

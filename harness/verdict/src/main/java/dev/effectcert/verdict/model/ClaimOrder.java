@@ -20,8 +20,10 @@ record ClaimOrder(RunHistory history, PlannedWorkflow workflow, Premises premise
      * its release, so the hold cost the executor nothing.
      *
      * @param claimableNs a request that was held before this is the claim of an earlier step
+     * @param finishedNs when the workflow was complete or a dependent step had begun. The races show only that this request
+     *     refuses a step that a rival holds on a dispatch, so an earlier release may have confirmed an earlier claim
      */
-    Optional<Fact> findHeldClaim(List<Fact> facts, long claimableNs, long startNs) {
+    Optional<Fact> findHeldClaim(List<Fact> facts, long claimableNs, long finishedNs, long startNs) {
         // A host can claim one branch or tick, and start it only once it has claimed the next.
         if (workflow.branched() || workflow.isSchedule()) {
             return Optional.empty();
@@ -29,7 +31,7 @@ record ClaimOrder(RunHistory history, PlannedWorkflow workflow, Premises premise
         long delayNs = premises.timeouts().getRecordDelayNs();
         return facts.stream()
                 .filter(hold -> hold.kind() == Kind.CLAIM_REQUEST_HOLD && claimableNs <= hold.getStartNs() + delayNs)
-                .filter(hold -> hold.getEndNs() - delayNs <= startNs)
+                .filter(hold -> finishedNs <= hold.getEndNs() && hold.getEndNs() - delayNs <= startNs)
                 // Another delay can have held a claim that the host had made by another request.
                 .filter(hold -> premises.needsProof() || !isStartDelayed(facts, hold, startNs))
                 .max(Comparator.comparingLong(Fact::getEndNs));

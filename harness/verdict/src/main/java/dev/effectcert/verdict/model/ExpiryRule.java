@@ -18,7 +18,9 @@ record ExpiryRule(Rule rule, long timeoutNs) {
         return handover.owner()
                 .streamHolds()
                 .filter(hold -> hold.getEndNs() >= Math.min(hold.getStartNs() + timeoutNs, handover.deadlineNs()))
-                .filter(hold -> handover.claimNs() < hold.getEndNs())
+                // A host that resumes can claim a due step under a lease that has already ended.
+                .filter(hold -> handover.claimNs() < hold.getEndNs()
+                        || (handover.claimNs() == hold.getEndNs() && isCutOffInWait(handover.owner(), hold)))
                 .map(hold -> createExpiry(handover, hold))
                 .filter(loss -> loss.timeNs() <= loss.cause().getEndNs());
     }

@@ -77,8 +77,9 @@ final class OwnershipBuilder {
 
         List<Fact> facts = selector.selectFacts(executor, agent, claimableNs, activity, attempts);
         boolean hasRunBefore = hasRunBefore(executor, start);
-        Optional<Fact> heldClaim =
-                claimOrder.findHeldClaim(facts, claimableNs, startNs).filter(_ -> activity.hasAttempts());
+        Optional<Fact> heldClaim = claimOrder
+                .findHeldClaim(facts, claimableNs, findFinishNs(agent), startNs)
+                .filter(_ -> activity.hasAttempts());
         heldClaim.ifPresent(facts::remove);
         List<Fact> heldMessages =
                 facts.stream().filter(hold -> hold.kind().isHeldMessage()).toList();
@@ -138,6 +139,14 @@ final class OwnershipBuilder {
                 selectFirstDeadlineNs(
                         history.log().findCompletion(workflow).stream().toList(), agent),
                 precedesWait() ? -TimeRange.INFINITY_NS : selectFirstDeadlineNs(step.getDependentStarts(), agent));
+    }
+
+    /** Returns a time by which the workflow was complete or a dependent step had begun, or infinity. */
+    private long findFinishNs(int agent) {
+        return Stream.<Recorded<?>>concat(
+                        history.log().findCompletion(workflow).stream(), step.getDependentStarts().stream())
+                .mapToLong(record -> clocks.convertTime(record, agent).maxNs())
+                .reduce(TimeRange.INFINITY_NS, Math::min);
     }
 
     /** Returns when {@code executor} first sent a step on which this one depends, or infinity. */
