@@ -19,6 +19,8 @@ class Bundle:
     defects: list[str] = field(default_factory=list)
     # Computed from the bytes of schedule.json.
     schedule_digest: str = ""
+    # The steps of the main deployment's closing workflows, from schedule.json.
+    planned_closing_steps: set[int] = field(default_factory=set)
     # The deployment that `find_records` and `find_engine_attempts` read. None is the main one.
     cell: int | None = None
 
@@ -42,9 +44,22 @@ class Bundle:
         }
         return [record for record in last_records.values() if record.type_name == "SealConfirmed"]
 
+    def find_closing_attempts(self) -> set[Attempt]:
+        """Returns the attempts of the workflows that follow the quiet window, in every deployment."""
+        steps: set[tuple[int | None, int]] = {(None, step) for step in self.planned_closing_steps}
+        for record in self.find_run_records("WorkflowDeclared"):
+            workflow = record.event["workflow"]
+            if workflow.get("purpose") == "closing":
+                steps.update((record.cell, workflow["firstStep"] + index) for index in range(workflow["stepCount"]))
+        records = self.find_run_records("Attempt")
+        return {item.attempt for item in records if item.attempt and (item.cell, item.event.get("step")) in steps}
+
     def find_attempt_times(self, agent: int) -> list[int]:
-        """Returns when `agent` recorded each attempt of any deployment, in ascending nanoseconds."""
-        records = (record for record in self.records.values() if record.agent == agent)
+        """Returns when `agent` recorded each attempt that restarts the quiet window, in ascending nanoseconds."""
+        closing_attempts = self.find_closing_attempts()
+        records = (
+            item for item in self.records.values() if item.agent == agent and item.attempt not in closing_attempts
+        )
         return sorted(
             record.time_ns
             for record in records
@@ -66,7 +81,8 @@ def compute_digest(content: bytes) -> str:
 
 
 def read_bundle(evidence_directory: Path) -> Bundle:
-    bundle = Bundle(schedule_digest=compute_digest((evidence_directory / "schedule.json").read_bytes()))
+    schedule_content = (evidence_directory / "schedule.json").read_bytes()
+    bundle = Bundle(schedule_digest=compute_digest(schedule_content))
     run_content = (evidence_directory / "run.json").read_bytes()
     run = json.loads(run_content)
     index = json.loads((evidence_directory / "seals.json").read_bytes())
@@ -76,6 +92,8 @@ def read_bundle(evidence_directory: Path) -> Bundle:
         bundle.alterations.append("run.json does not match runDigest")
     if index["scheduleDigest"] != bundle.schedule_digest:
         bundle.alterations.append("schedule.json does not match scheduleDigest")
+    else:
+        bundle.planned_closing_steps = _list_closing_steps(json.loads(schedule_content)["workflows"])
     defects: list[tuple[int, str]] = []
     for agent, lane, shard in itertools.product(*(range(run[f"{key}Count"]) for key in ("agent", "lane", "shard"))):
         name = f"agent{agent}-lane{lane}-shard{shard}"
@@ -100,6 +118,13 @@ def read_bundle(evidence_directory: Path) -> Bundle:
     }
     bundle.defects += [defect for agent, defect in defects if agent < first_cell_agent or agent not in lost_agents]
     return bundle
+
+
+def _list_closing_steps(columns: JsonObject) -> set[int]:
+    purposes = [entry["purpose"] for entry in columns["purposes"] for _ in range(entry["count"])]
+    step_ranges = itertools.pairwise(itertools.accumulate(columns["stepCounts"], initial=0))
+    closing_ranges = (bounds for purpose, bounds in zip(purposes, step_ranges, strict=True) if purpose == "closing")
+    return {step for bounds in closing_ranges for step in range(*bounds)}
 
 
 def _contains_end(ends: list[JsonObject], stream_key: JsonObject, stream: Stream) -> bool:

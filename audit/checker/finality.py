@@ -14,7 +14,14 @@ def _needs_quiet_window(history: History, run: Run) -> bool:
 def _list_sent_times(run: Run) -> list[float]:
     """Returns when each attempt that restarts the quiet window was sent, the latest first."""
     calls = (call for deployment in run.list_retained_deployments() for call in deployment.find_calls("/v1/effects"))
-    return sorted((call.sent_time for call in calls if call.status not in (None, HTTPStatus.GONE)), reverse=True)
+    closing_attempts = run.bundle.find_closing_attempts()
+    stored_calls = (call for call in calls if call.status not in (None, HTTPStatus.GONE))
+    return sorted((call.sent_time for call in stored_calls if call.to_attempt() not in closing_attempts), reverse=True)
+
+
+def _get_required_silence_s(run: Run) -> float:
+    """The audit's engine declares half the quiet window as the `redeliveryHorizon` that follows a closing workflow."""
+    return run.workload.quiet_window_s * (1.5 if run.bundle.find_closing_attempts() else 1)
 
 
 def check_quiet_window(history: History, run: Run) -> Iterator[str]:
@@ -24,7 +31,7 @@ def check_quiet_window(history: History, run: Run) -> Iterator[str]:
     calls = (call for deployment in run.list_retained_deployments() for call in deployment.calls)
     refusal_times = [call.response_time for call in calls if call.status == HTTPStatus.GONE]
     silence_s = min([run.sealed_time, *refusal_times]) - sent_times[0]
-    if silence_s < run.workload.quiet_window_s - CLOCK_TOLERANCE_S:
+    if silence_s < _get_required_silence_s(run) - CLOCK_TOLERANCE_S:
         yield f"sealed at most {silence_s:.1f} s after an attempt; the quiet window is {run.workload.quiet_window_s} s"
 
 
@@ -34,7 +41,7 @@ def check_recorded_quiet_window(history: History, run: Run) -> Iterator[str]:
     for seal in run.bundle.find_records("Sealed") + run.bundle.find_final_confirmations():
         if times_ns := run.bundle.find_attempt_times(seal.agent):
             silence_s = (seal.time_ns - times_ns[-1]) / 1e9
-            if silence_s < run.workload.quiet_window_s:
+            if silence_s < _get_required_silence_s(run):
                 yield f"agent {seal.agent} recorded its seal {silence_s:.3f} s after an attempt"
 
 

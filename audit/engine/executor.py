@@ -106,7 +106,8 @@ class Executor:
         for step, offset_s in zip(steps, SEAL_OFFSETS_S, strict=True):
             if self._variant is Variant.SEAL_DUPLICATE:
                 step["execution_id"] = generate_id()
-            next_time = time.monotonic() + self._quiet_window_s + offset_s
+            # The seal follows the window, the closing workflows and a redeliveryHorizon of half a window.
+            next_time = time.monotonic() + 1.5 * self._quiet_window_s + offset_s
             if not self._gateway.deliver_effect(build_effect(**step)):
                 return
             time.sleep(max(0, next_time - time.monotonic()))

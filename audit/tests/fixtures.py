@@ -68,8 +68,9 @@ def write_bundle(directory, batches_by_shard, is_closed=True, agent_count=1, cel
     counts = {"agentCount": agent_count, "cellAgentCount": cell_agent_count, "shardCount": len(batches_by_shard)}
     run = json.dumps({"runId": "run", "laneCount": 1} | counts).encode()
     (directory / "run.json").write_bytes(run)
-    (directory / "schedule.json").write_bytes(b"{}")
-    digests = {"runDigest": compute_digest(run), "scheduleDigest": compute_digest(b"{}")}
+    schedule = b'{"workflows": {"purposes": [], "stepCounts": []}}'
+    (directory / "schedule.json").write_bytes(schedule)
+    digests = {"runDigest": compute_digest(run), "scheduleDigest": compute_digest(schedule)}
     index = {"formatVersion": 5, "recordVersion": 2, **digests, "seals": ends, "exported": ends}
     (directory / "seals.json").write_text(json.dumps(index))
 

@@ -3,6 +3,7 @@
 from dataclasses import replace
 from pathlib import Path
 
+from audit.checker import finality
 from audit.checker.checks import DEPLOYMENT_CHECKS, HISTORY_CHECKS, RUN_CHECKS
 from audit.checker.history import Probe, ProbeTopic, ResourceRead, Round
 from audit.checker.stream_reader import EvidenceRecord
@@ -150,6 +151,21 @@ class ChecksTest(HistoryTestCase):
         seal = self.passed.bundle.records[SEAL_ID]
         self.passed.bundle.records[SEAL_ID] = replace(seal, time_ns=seal.time_ns - 1000)
         self.assert_violations("check_recorded_quiet_window")
+
+    def test_requires_window_and_horizon_around_closing_workflow(self):
+        bundle = self.passed.bundle
+        bundle.planned_closing_steps = {999}
+        call = build_effect_call(0, "closing", EFFECT_TIME + QUIET_WINDOW_S)
+        add_stored_effect(self.passed, call)
+        key, record = next(item for item in bundle.records.items() if item[1].attempt == call.to_attempt())
+        bundle.records[key] = replace(record, event={"step": 999}, time_ns=QUIET_WINDOW_S * 10**9)
+        self.assertTrue(list(finality.check_quiet_window(self.history, self.passed)))
+        self.assertTrue(list(finality.check_recorded_quiet_window(self.history, self.passed)))
+
+        self.passed.sealed_time += QUIET_WINDOW_S / 2
+        bundle.records[SEAL_ID] = replace(bundle.records[SEAL_ID], time_ns=QUIET_WINDOW_S * 15 * 10**8)
+        self.assertFalse(list(finality.check_quiet_window(self.history, self.passed)))
+        self.assertFalse(list(finality.check_recorded_quiet_window(self.history, self.passed)))
 
     def test_accepts_seal_within_quiet_window_after_exceeded_limit(self):
         self.abort_at_limit(self.failed)
