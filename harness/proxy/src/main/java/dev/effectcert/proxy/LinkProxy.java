@@ -178,11 +178,6 @@ public final class LinkProxy implements AutoCloseable {
         return sockets.hasUsedClientPort(port);
     }
 
-    /** Returns whether the local server on {@code port} has sent data since the previous call. */
-    public boolean pollServerActivity(int port) {
-        return sockets.pollServerActivity(port);
-    }
-
     public HostLinks getLinks(int host) {
         return Objects.requireNonNull(linksByHost.get(host), () -> "the links of host " + host + " are not open");
     }

@@ -7,7 +7,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class LoopbackSockets implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
     private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> activeServerPorts = ConcurrentHashMap.newKeySet();
     private final Network network;
     private final ConnectionBudget.Account connections;
 
@@ -103,30 +101,19 @@ final class LoopbackSockets implements AutoCloseable {
         return clientPorts.contains(port);
     }
 
-    boolean pollServerActivity(int port) {
-        return activeServerPorts.remove(port);
-    }
-
     private void countConnection(Channel channel) {
         connections.addConnection();
         var _ = channel.closeFuture().addListener(_ -> connections.removeConnection());
     }
 
     private Channel openServerChannel(EventLoop eventLoop, Destination destination, Connection connection) {
-        int port = destination.server().getPort();
         ChannelFuture connecting = new Bootstrap()
                 .group(eventLoop)
                 .channelFactory((ChannelFactory<NioSocketChannel>) destination.network()::openNioChannel)
                 .option(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .option(ChannelOption.AUTO_READ, false)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, createReadAllocator())
-                .handler(new ChannelInboundHandlerAdapter() {
-                    @Override
-                    public void channelRead(ChannelHandlerContext context, Object data) {
-                        activeServerPorts.add(port);
-                        context.fireChannelRead(data);
-                    }
-                })
+                .handler(new ChannelInboundHandlerAdapter())
                 .connect(
                         destination.server(),
                         destination.client() == null ? null : new InetSocketAddress(destination.client(), 0));

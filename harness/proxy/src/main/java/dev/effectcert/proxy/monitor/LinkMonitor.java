@@ -88,11 +88,6 @@ public final class LinkMonitor implements LinkObserver {
         delays.recordOpenWaits();
     }
 
-    /** Returns whether a wait has been recorded since {@code timeNs}. */
-    public boolean hasWaitedSince(long timeNs) {
-        return delays.getLastRecordNs() >= timeNs;
-    }
-
     /** Called when the incarnation has exited. */
     public void stopMonitoring() {
         isStopped = true;

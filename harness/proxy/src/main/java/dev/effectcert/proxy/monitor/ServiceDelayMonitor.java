@@ -30,7 +30,6 @@ final class ServiceDelayMonitor implements RequestListener {
     private final Map<String, Period> periodsByShape = new HashMap<>();
     private final List<RequestProfile> profiles = new ArrayList<>();
     private boolean isStopped;
-    private long lastRecordNs = Long.MIN_VALUE;
 
     ServiceDelayMonitor(Sender sender, Duration threshold, Duration maxRecordInterval, Recorder recorder) {
         this.sender = sender;
@@ -80,10 +79,6 @@ final class ServiceDelayMonitor implements RequestListener {
     /** Must be called once per {@code threshold}, so that each wait is recorded once per {@code maxRecordInterval}. */
     synchronized void recordDueWaits() {
         recordWaits(maxPartNs);
-    }
-
-    synchronized long getLastRecordNs() {
-        return lastRecordNs;
     }
 
     synchronized void recordOpenWaits() {
@@ -158,7 +153,6 @@ final class ServiceDelayMonitor implements RequestListener {
             // A record's time is a little later than nowNs, so parts that only touched could leave a gap.
             partStartNs = nowNs - thresholdNs / OVERLAPS_PER_THRESHOLD;
             unrecordedSinceNs = nowNs;
-            lastRecordNs = nowNs;
             longestEndedWaitNs = 0;
         }
 
