@@ -28,8 +28,7 @@ public final class ScheduleBuilder {
     private static final int CONTROL_WORKFLOW_STEPS = 3;
     private static final int RACE_WORKFLOW_STEPS = 2;
     private static final int CLOSING_WORKFLOW_STEPS = 2;
-    // A quiet window that restarts after its closing workflow needs another.
-    private static final int CLOSING_WORKFLOWS_PER_GROUP = 6;
+    private static final int MAX_CLOSING_WORKFLOWS_PER_GROUP = 100;
     private static final int MIN_GROUP_HOSTS = 4;
     private static final int SHORT_FAULTS_PER_TIMEOUT = 8;
     private static final int SERVICE_CRASH_PERCENT = 90;
@@ -72,7 +71,14 @@ public final class ScheduleBuilder {
                 selectScenarios(),
                 (_, _) -> {},
                 profile.findExperiments().isPresent() && !manifest.services().isEmpty(),
-                CLOSING_WORKFLOWS_PER_GROUP);
+                countClosingWorkflows());
+    }
+
+    /** A quiet window that restarts after its closing workflow needs another, until the extended drain deadline. */
+    private int countClosingWorkflows() {
+        Thresholds thresholds = Thresholds.derive(profile.windows(), manifest.timings());
+        long windowCount = thresholds.drainDeadline().multipliedBy(2).dividedBy(thresholds.quietWindow());
+        return (int) Math.min(MAX_CLOSING_WORKFLOWS_PER_GROUP, windowCount + 4);
     }
 
     private List<Scenario> selectScenarios() {
