@@ -23,8 +23,8 @@ Unless stated, each figure is one run on 5 cores of a machine with a load averag
 
 | Change | Its own gain |
 |---|---|
-| 41 variants replay their exposing scenarios instead of `quick` | From about 120 processor seconds each to 32 |
-| Replays share one lab | From 32 to 9, also for the 27 variants that already replayed an experiment |
+| 40 variants replay their exposing scenarios instead of `quick` | From about 120 processor seconds each to 32 |
+| Replays share one lab | From 32 to 9, also for the 28 variants that already replayed an experiment |
 | 22 variants that need the races or the load run a smaller profile | 66 processor seconds each on average, with `--fail-fast` |
 | Lab tests that only need some run use `short-load.yaml` | From 150 to 75 for each complete run |
 | A Maven process for each module's unit tests | 4:00 instead of 8:04 on 32 shared cores at the lowest priority. The second figure includes the linter |
