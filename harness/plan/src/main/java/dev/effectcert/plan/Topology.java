@@ -4,9 +4,6 @@ import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
-import java.net.Inet4Address;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  * manifest and the number of hosts, so all agents agree on them without a message. Immutable.
  */
 public final class Topology {
-    /** The first address of the range that holds every node. No packet with such an address leaves its namespace. */
-    public static final Inet4Address RANGE_START = Inet4Address.ofLiteral("127.100.0.0");
-
+    /** That of the range 127.100.0.0, which holds every node. No packet with such an address leaves its namespace. */
     public static final int RANGE_PREFIX_LENGTH = 16;
-    public static final Inet4Address LOCALHOST = Inet4Address.ofLiteral("127.0.0.1");
+
+    public static final String LOCALHOST = "127.0.0.1";
 
     /** An address of the range that no node has. The proxy dials it to hand a connection to the links of its target. */
-    public static final Inet4Address INBOUND_ADDRESS = createAddress(255, 1);
+    public static final String INBOUND_ADDRESS = createAddress(255, 1);
 
     private static final int HOSTS_PER_SUBNET = 250;
     private static final int FIRST_SERVICE_SUBNET = 100;
@@ -45,13 +41,13 @@ public final class Topology {
     private static final int PORTS_PER_SERVICE = 2;
 
     private final List<ServiceSpec> services;
-    private final int hostCount;
     private final boolean hasPeerLinks;
     private final int[] assignedPorts;
+    private final Map<String, NodeId> nodesByAddress = new HashMap<>();
+    private final Map<String, NodeId> membersByClaimAddress = new HashMap<>();
 
     public Topology(Manifest manifest, int hostCount) {
         services = manifest.services();
-        this.hostCount = hostCount;
         hasPeerLinks = manifest.capabilities().contains(Capability.PEER_LINKS);
         Set<Integer> declaredPorts = services.stream()
                 .flatMap(service -> Stream.ofNullable(service.ports()))
@@ -61,6 +57,17 @@ public final class Topology {
                 .filter(port -> !declaredPorts.contains(port))
                 .limit(FIRST_SERVICE_PORT_INDEX + (long) PORTS_PER_SERVICE * services.size())
                 .toArray();
+        IntStream.range(0, hostCount)
+                .mapToObj(NodeId::ofHost)
+                .forEach(host -> nodesByAddress.put(getAddress(host), host));
+        for (ServiceSpec service : services) {
+            for (NodeId member : listMembers(service)) {
+                nodesByAddress.put(getAddress(member), member);
+                if (service.claimLink()) {
+                    membersByClaimAddress.put(getMemberAddress(member, FIRST_CLAIM_SUBNET), member);
+                }
+            }
+        }
     }
 
     public List<NodeId> listMembers(ServiceSpec service) {
@@ -74,15 +81,15 @@ public final class Topology {
         return node.namesHost() ? "host-" + node.index() : getService(node).formatMemberName(node.index());
     }
 
-    public Inet4Address getAddress(NodeId node) {
+    public String getAddress(NodeId node) {
         return node.namesHost()
                 ? createAddress(node.index() / HOSTS_PER_SUBNET, node.index() % HOSTS_PER_SUBNET + 1)
-                : createAddress(FIRST_SERVICE_SUBNET + getServiceIndex(node), node.index() + 1);
+                : getMemberAddress(node, FIRST_SERVICE_SUBNET);
     }
 
     /** Returns the node that has {@code address}, which is not that of a claim link. */
-    public Optional<NodeId> findNode(InetAddress address) {
-        return findMember(address, FIRST_SERVICE_SUBNET).or(() -> findHost(address));
+    public Optional<NodeId> findNode(String address) {
+        return Optional.ofNullable(nodesByAddress.get(address));
     }
 
     /** Lists the ports on which {@code node} must listen, in ascending order. */
@@ -122,13 +129,12 @@ public final class Topology {
         return links;
     }
 
-    /** Returns the link of a connection from {@code source} to {@code destination}, or empty if no node has that address. */
-    public Optional<Link> findLink(NodeId source, InetSocketAddress destination) {
-        return findNode(destination.getAddress())
-                .map(target -> new Link(source, target, destination.getPort(), false))
-                .or(() -> findMember(destination.getAddress(), FIRST_CLAIM_SUBNET)
-                        .filter(target -> getService(target).claimLink())
-                        .map(target -> new Link(source, target, destination.getPort(), true)));
+    /** Returns the link of a connection from {@code source} to {@code port} of {@code address}, or empty if no node has that address. */
+    public Optional<Link> findLink(NodeId source, String address, int port) {
+        return findNode(address)
+                .map(target -> new Link(source, target, port, false))
+                .or(() -> Optional.ofNullable(membersByClaimAddress.get(address))
+                        .map(target -> new Link(source, target, port, true)));
     }
 
     /** Only a manifest with peer links gets faults between its hosts, so the hosts of any other cannot reach each other. */
@@ -137,15 +143,15 @@ public final class Topology {
     }
 
     /** Returns the address, in the namespace of {@code node}, at which its server on {@code port} is dialed. */
-    public InetSocketAddress getListenAddress(NodeId node, int port) {
+    public String getListenAddress(NodeId node, int port) {
         boolean usesLocalhost = node.namesHost()
                 ? listPorts(node).contains(port)
                 : !getService(node).hasMemberAddresses();
-        return new InetSocketAddress(usesLocalhost ? LOCALHOST : getAddress(node), port);
+        return usesLocalhost ? LOCALHOST : getAddress(node);
     }
 
     /** Returns the client's address as the target sees it. A service at 127.0.0.1 may accept no other than that. */
-    public Inet4Address getClientAddress(Link link) {
+    public String getClientAddress(Link link) {
         return link.target().namesHost() || getService(link.target()).hasMemberAddresses()
                 ? getAddress(link.source())
                 : LOCALHOST;
@@ -154,7 +160,7 @@ public final class Topology {
     /** Returns the variables that tell {@code node} where it listens, and where the services are. */
     public Map<String, String> createVariables(NodeId node) {
         Map<String, String> variables = new HashMap<>();
-        variables.put(EnvironmentVariables.IP, getAddress(node).getHostAddress());
+        variables.put(EnvironmentVariables.IP, getAddress(node));
         if (node.namesHost() || getService(node).ports() == null) {
             variables.put(EnvironmentVariables.PORT, listPorts(node).getFirst().toString());
         }
@@ -181,9 +187,7 @@ public final class Topology {
             return;
         }
         for (NodeId member : members) {
-            variables.put(
-                    EnvironmentVariables.getMemberIpName(service.name(), member.index()),
-                    getAddress(member).getHostAddress());
+            variables.put(EnvironmentVariables.getMemberIpName(service.name(), member.index()), getAddress(member));
         }
         if (service.ports() == null) {
             addAddressVariables(variables, service, null, port, isForHost);
@@ -210,28 +214,12 @@ public final class Topology {
 
     private String formatAddresses(ServiceSpec service, int firstSubnet, int port) {
         return listMembers(service).stream()
-                .map(member -> createAddress(firstSubnet + getServiceIndex(member), member.index() + 1))
-                .map(address -> address.getHostAddress() + ":" + port)
+                .map(member -> getMemberAddress(member, firstSubnet) + ":" + port)
                 .collect(Collectors.joining(","));
     }
 
-    private Optional<NodeId> findHost(InetAddress address) {
-        int index = getOctet(address, 2) * HOSTS_PER_SUBNET + getOctet(address, 3) - 1;
-        return index >= 0 && index < hostCount
-                ? Optional.of(NodeId.ofHost(index))
-                        .filter(host -> getAddress(host).equals(address))
-                : Optional.empty();
-    }
-
-    private Optional<NodeId> findMember(InetAddress address, int firstSubnet) {
-        int serviceIndex = getOctet(address, 2) - firstSubnet;
-        if (serviceIndex < 0 || serviceIndex >= services.size()) {
-            return Optional.empty();
-        }
-        return listMembers(services.get(serviceIndex)).stream()
-                .filter(member -> createAddress(firstSubnet + serviceIndex, member.index() + 1)
-                        .equals(address))
-                .findFirst();
+    private String getMemberAddress(NodeId member, int firstSubnet) {
+        return createAddress(firstSubnet + getServiceIndex(member), member.index() + 1);
     }
 
     private int getServicePort(NodeId member, boolean isClaimLink) {
@@ -250,11 +238,7 @@ public final class Topology {
                 .orElseThrow(() -> new IllegalArgumentException(member + " is no member of the manifest's services"));
     }
 
-    private static int getOctet(InetAddress address, int index) {
-        return Byte.toUnsignedInt(address.getAddress()[index]);
-    }
-
-    private static Inet4Address createAddress(int subnet, int number) {
-        return Inet4Address.ofLiteral("127.100." + subnet + "." + number);
+    private static String createAddress(int subnet, int number) {
+        return "127.100." + subnet + "." + number;
     }
 }

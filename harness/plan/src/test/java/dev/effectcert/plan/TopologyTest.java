@@ -7,8 +7,6 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,8 +74,7 @@ class TopologyTest {
                 "127.99.100.1"
             })
     void shouldFindNoLinkToAnAddressOfNoNode(String address) {
-        assertThat(topology.findLink(HOST, new InetSocketAddress(InetAddress.ofLiteral(address), 80)))
-                .isEmpty();
+        assertThat(topology.findLink(HOST, address, 80)).isEmpty();
     }
 
     @Test
@@ -112,7 +109,7 @@ class TopologyTest {
                 .isEqualTo(Map.of(port, link, claimPort, new Link(HOST, DATABASE, port, true)));
         assertThat(topology.mapLocalhostLinks(SERVER)).containsOnlyKeys(port);
         assertThat(topology.mapLocalhostLinks(DATABASE)).isEmpty();
-        assertThat(topology.getListenAddress(DATABASE, port).getAddress()).isEqualTo(Topology.LOCALHOST);
+        assertThat(topology.getListenAddress(DATABASE, port)).isEqualTo(Topology.LOCALHOST);
         assertThat(topology.getClientAddress(link)).isEqualTo(Topology.LOCALHOST);
     }
 
@@ -171,8 +168,8 @@ class TopologyTest {
     private List<Link> resolveAddresses(String addresses) {
         return Stream.of(addresses.split(",", -1))
                 .map(address -> address.split(":", -1))
-                .map(parts -> new InetSocketAddress(InetAddress.ofLiteral(parts[0]), Integer.parseInt(parts[1])))
-                .map(address -> topology.findLink(HOST, address).orElseThrow())
+                .map(parts -> topology.findLink(HOST, parts[0], Integer.parseInt(parts[1]))
+                        .orElseThrow())
                 .toList();
     }
 

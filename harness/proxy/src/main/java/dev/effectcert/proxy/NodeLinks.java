@@ -67,10 +67,10 @@ final class NodeLinks {
         }
     }
 
-    /** Returns where a tunnel from {@code source} to {@code destination} leads, if that runs on this agent. */
-    Optional<LoopbackSockets.Destination> findDestination(InetAddress source, InetSocketAddress destination) {
+    /** Returns where a tunnel from {@code source} to {@code port} of {@code target} leads, if that runs on this agent. */
+    Optional<LoopbackSockets.Destination> findDestination(String source, String target, int port) {
         return topology.findNode(source)
-                .flatMap(node -> topology.findLink(node, destination))
+                .flatMap(node -> topology.findLink(node, target, port))
                 .filter(link -> networks.containsKey(link.target()))
                 .map(this::locateEntry);
     }
@@ -93,13 +93,15 @@ final class NodeLinks {
         return locateDestination(
                 link,
                 link.target().namesHost()
-                        ? new InetSocketAddress(Topology.INBOUND_ADDRESS, link.port())
+                        ? Topology.INBOUND_ADDRESS
                         : topology.getListenAddress(link.target(), link.port()));
     }
 
-    private LoopbackSockets.Destination locateDestination(Link link, InetSocketAddress server) {
+    private LoopbackSockets.Destination locateDestination(Link link, String serverAddress) {
         return new LoopbackSockets.Destination(
-                Objects.requireNonNull(networks.get(link.target())), server, topology.getClientAddress(link));
+                Objects.requireNonNull(networks.get(link.target())),
+                new InetSocketAddress(InetAddress.ofLiteral(serverAddress), link.port()),
+                InetAddress.ofLiteral(topology.getClientAddress(link)));
     }
 
     private static Connection addConnection(HostLinks links, NodeId host, SocketChannel channel, Link link) {
@@ -164,14 +166,15 @@ final class NodeLinks {
 
         /** The local address of such a channel is the one that its client dialed. */
         private void acceptRedirected(SocketChannel channel) {
-            InetSocketAddress destination = channel.localAddress();
-            if (destination.getAddress().equals(Topology.INBOUND_ADDRESS)) {
-                topology.findNode(channel.remoteAddress().getAddress())
+            String address = channel.localAddress().getAddress().getHostAddress();
+            int port = channel.localAddress().getPort();
+            if (address.equals(Topology.INBOUND_ADDRESS)) {
+                topology.findNode(channel.remoteAddress().getAddress().getHostAddress())
                         .ifPresentOrElse(
-                                source -> acceptIncoming(channel, new Link(source, node, destination.getPort(), false)),
+                                source -> acceptIncoming(channel, new Link(source, node, port, false)),
                                 () -> createPlainConnection(channel).refuseClient());
             } else {
-                topology.findLink(node, destination)
+                topology.findLink(node, address, port)
                         .ifPresentOrElse(
                                 link -> acceptOutgoing(channel, link),
                                 () -> createPlainConnection(channel).refuseClient());

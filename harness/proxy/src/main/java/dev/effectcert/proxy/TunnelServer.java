@@ -5,8 +5,6 @@ import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonServer;
 import io.vertx.ext.web.RoutingContext;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,8 +61,8 @@ public final class TunnelServer {
     }
 
     /** Names a link between two nodes that have network namespaces. */
-    static String formatLink(InetAddress source, InetAddress target, int port) {
-        return "links/" + source.getHostAddress() + "/" + target.getHostAddress() + "/" + port;
+    static String formatLink(String source, String target, int port) {
+        return "links/" + source + "/" + target + "/" + port;
     }
 
     private Empty answerProbe(String runId) {
@@ -89,10 +87,10 @@ public final class TunnelServer {
     }
 
     private void openLinkTunnel(RoutingContext call) {
-        InetAddress source = InetAddress.ofLiteral(call.pathParam("source"));
-        InetSocketAddress target = new InetSocketAddress(
-                InetAddress.ofLiteral(call.pathParam("target")), Integer.parseInt(call.pathParam("port")));
-        openTunnel(call, "node at " + target, proxy -> proxy.getNodeLinks().findDestination(source, target));
+        String source = call.pathParam("source");
+        String target = call.pathParam("target");
+        int port = Integer.parseInt(call.pathParam("port"));
+        openTunnel(call, "node at " + target, proxy -> proxy.getNodeLinks().findDestination(source, target, port));
     }
 
     private void openTunnel(

@@ -13,8 +13,11 @@ import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.IsolatedNode;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.engine.Supervisor;
+import dev.effectcert.supervisor.sandbox.network.NamespaceSpec;
 import dev.effectcert.supervisor.task.Waits;
 import dev.effectcert.transport.Network;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -146,9 +149,10 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     }
 
     private Service createMember(LinkProxy proxy, ServiceSpec spec, int index) {
-        IsolatedNode node = isolateNode(NodeId.ofMember(spec.name(), index));
+        NodeId member = NodeId.ofMember(spec.name(), index);
+        IsolatedNode node = isolateNode(member);
         if (node != null) {
-            proxy.openMemberLinks(node.id(), node.namespace().getNetwork());
+            proxy.openMemberLinks(member, node.namespace().getNetwork());
         }
         return new Service(
                 context.namePrefix(),
@@ -165,12 +169,29 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         HostLinks links = node == null
                 ? proxy.openLinks(index)
                 : proxy.openLinks(index, node.namespace().getNetwork());
-        return new Host(index, context, launcher, links, services, node);
+        return new Host(index, context, launcher, links, services, topology, node);
     }
 
     /** Returns null if the processes share one network. */
     private @Nullable IsolatedNode isolateNode(NodeId node) {
-        return hasNodeNamespaces() ? launcher.isolateNode(topology, node, this::recordSocketFailure) : null;
+        if (!hasNodeNamespaces()) {
+            return null;
+        }
+        List<Integer> ports = topology.listPorts(node);
+        NamespaceSpec spec = new NamespaceSpec(
+                topology.getAddress(node),
+                Topology.RANGE_PREFIX_LENGTH,
+                topology.getProxyPort(),
+                ports,
+                node.namesHost());
+        List<InetSocketAddress> addresses = ports.stream()
+                .map(port -> new InetSocketAddress(InetAddress.ofLiteral(topology.getListenAddress(node, port)), port))
+                .toList();
+        return new IsolatedNode(
+                node.index(),
+                launcher.createNamespace(spec, this::recordSocketFailure),
+                addresses,
+                topology.createVariables(node));
     }
 
     /** The engine sees a refused connection, which no fault explains. One record blocks the run. */

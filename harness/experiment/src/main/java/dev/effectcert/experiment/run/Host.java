@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.monitor.HostMonitor;
 import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.gateway.GatewayListener;
+import dev.effectcert.plan.Topology;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.secret.ManifestSecrets;
@@ -48,6 +49,7 @@ public final class Host extends Supervisor {
             EngineLauncher launcher,
             HostLinks links,
             List<Service> services,
+            Topology topology,
             @Nullable IsolatedNode node) {
         super(launcher, context.tasks(), context.manifest().host().startTimeout(), services, node);
         this.index = index;
@@ -55,9 +57,7 @@ public final class Host extends Supervisor {
         this.links = links;
         this.context = context;
         gateway = context.gateway();
-        gatewayListener = node == null
-                ? null
-                : gateway.openListener(getNetwork(), node.topology().getGatewayPort());
+        gatewayListener = node == null ? null : gateway.openListener(getNetwork(), topology.getGatewayPort());
         recorder = gateway.getRecorder();
         client = new HostClient(
                 context.vertx(),

@@ -1,7 +1,5 @@
 package dev.effectcert.supervisor.engine;
 
-import dev.effectcert.plan.NodeId;
-import dev.effectcert.plan.Topology;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.manifest.Placeholders;
@@ -11,6 +9,7 @@ import dev.effectcert.supervisor.clock.ProcessClocks;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.sandbox.network.NamespaceSpec;
 import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
 import dev.effectcert.supervisor.task.StartPolicy;
 import dev.effectcert.transport.Network;
@@ -76,14 +75,14 @@ public final class EngineLauncher implements AutoCloseable {
     }
 
     /**
-     * Creates the network namespace of {@code node}, which is closed with this launcher.
+     * Creates a network namespace, which is closed with this launcher.
      *
      * @param failureHandler is told of each socket that cannot be opened in it
      */
-    public IsolatedNode isolateNode(Topology topology, NodeId node, Consumer<RuntimeException> failureHandler) {
+    public NodeNamespace createNamespace(NamespaceSpec spec, Consumer<RuntimeException> failureHandler) {
         NodeNamespace namespace;
         try {
-            namespace = sandbox.getNodeNamespaces().createNamespace(topology, node, failureHandler);
+            namespace = sandbox.getNodeNamespaces().createNamespace(spec, failureHandler);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
@@ -92,7 +91,7 @@ public final class EngineLauncher implements AutoCloseable {
             namespace.close();
             throw new CancellationException("the launcher is closed");
         }
-        return new IsolatedNode(node, topology, namespace);
+        return namespace;
     }
 
     /** Preloads the libfaketime {@code library} into each process that starts from now on. */

@@ -56,7 +56,7 @@ public final class Service extends Supervisor {
             Recorder recorder,
             @Nullable IsolatedNode node) {
         super(launcher, tasks, spec.startTimeout(), earlierServices, node);
-        name = spec.formatMemberName(node == null ? 0 : node.id().index());
+        name = spec.formatMemberName(node == null ? 0 : node.index());
         processName = namePrefix + "service-" + name;
         this.spec = spec;
         this.recorder = recorder;

@@ -1,6 +1,5 @@
 package dev.effectcert.supervisor.engine;
 
-import dev.effectcert.plan.Topology;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.task.Deadline;
@@ -8,6 +7,7 @@ import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import dev.effectcert.transport.Network;
 import dev.effectcert.transport.PortReservation;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,10 +59,10 @@ public abstract class Supervisor implements AutoCloseable {
         this.node = node;
         if (node == null) {
             port = PortReservation.reserve();
-            addresses = List.of(new InetSocketAddress(Topology.LOCALHOST, port.getPort()));
+            addresses = List.of(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port.getPort()));
         } else {
             port = null;
-            addresses = node.listAddresses();
+            addresses = node.addresses();
         }
         this.launcher = launcher;
         this.tasks = tasks;
@@ -107,7 +107,7 @@ public abstract class Supervisor implements AutoCloseable {
 
     /** Returns the variables that tell the process where to listen and, in a namespace of its own, where to connect. */
     protected Map<String, String> createNetworkVariables() {
-        return node == null ? Map.of(EnvironmentVariables.PORT, Integer.toString(getPort())) : node.createVariables();
+        return node == null ? Map.of(EnvironmentVariables.PORT, Integer.toString(getPort())) : node.variables();
     }
 
     /** Says where the process was expected to listen, after it has missed its {@code startTimeout}. */

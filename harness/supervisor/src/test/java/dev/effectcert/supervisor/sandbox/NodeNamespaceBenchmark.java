@@ -2,17 +2,12 @@ package dev.effectcert.supervisor.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.plan.NodeId;
-import dev.effectcert.plan.Topology;
-import dev.effectcert.protocol.manifest.Manifests;
+import dev.effectcert.supervisor.sandbox.network.NamespaceSpec;
 import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Times 1,000 namespaces of hosts, and sockets in them. It runs only when named with {@code -Dtest}. */
 class NodeNamespaceBenchmark {
@@ -20,21 +15,13 @@ class NodeNamespaceBenchmark {
     private static final int SOCKETS_PER_HOST = 5;
 
     @RepeatedTest(3)
-    void measureNamespaces(@TempDir Path root) throws IOException {
-        Topology topology =
-                new Topology(Manifests.load(Files.writeString(root.resolve("engine.yaml"), """
-                name: example
-                guarantee: at-most-once
-                timings: {recoveryDeadline: 1s, ackTimeout: 1s, redeliveryHorizon: 1s}
-                host: {command: [host]}
-                """)), HOST_COUNT);
+    void measureNamespaces() throws IOException {
+        NamespaceSpec spec = new NamespaceSpec("127.100.0.1", 16, 21_002, List.of(21_000), true);
         List<RuntimeException> failures = new ArrayList<>();
         List<NodeNamespace> namespaces = new ArrayList<>();
         long startNs = System.nanoTime();
         for (int host = 0; host < HOST_COUNT; host++) {
-            namespaces.add(Sandbox.UNCONFINED
-                    .getNodeNamespaces()
-                    .createNamespace(topology, NodeId.ofHost(host), failures::add));
+            namespaces.add(Sandbox.UNCONFINED.getNodeNamespaces().createNamespace(spec, failures::add));
         }
         long createdNs = System.nanoTime();
         for (NodeNamespace namespace : namespaces) {

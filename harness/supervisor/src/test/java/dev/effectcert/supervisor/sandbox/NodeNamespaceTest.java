@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.effectcert.plan.NodeId;
-import dev.effectcert.plan.Topology;
-import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
+import dev.effectcert.supervisor.sandbox.network.NamespaceSpec;
 import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
 import dev.effectcert.supervisor.sandbox.network.NodeNamespaces;
 import io.netty.bootstrap.ServerBootstrap;
@@ -34,32 +32,21 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeNamespaceTest extends SandboxFixture {
-    private static final NodeId MEMBER = NodeId.ofMember("server", 0);
-    private static final NodeId PEER = NodeId.ofMember("server", 1);
+    private static final InetAddress MEMBER = InetAddress.ofLiteral("127.100.100.1");
+    private static final InetAddress PEER = InetAddress.ofLiteral("127.100.100.2");
+    private static final InetAddress LOCALHOST = InetAddress.ofLiteral("127.0.0.1");
+    private static final int PROXY_PORT = 21_002;
     private static final int PORT = 80;
 
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final BlockingQueue<Channel> acceptedChannels = new LinkedBlockingQueue<>();
     private final List<RuntimeException> failures = new CopyOnWriteArrayList<>();
     private final List<NodeNamespace> namespaces = new ArrayList<>();
-    private Topology topology;
-
-    @BeforeEach
-    void createTopology() throws IOException {
-        topology = new Topology(Manifests.load(Files.writeString(root.resolve("engine.yaml"), """
-                name: example
-                guarantee: at-most-once
-                timings: {recoveryDeadline: 1s, ackTimeout: 1s, redeliveryHorizon: 1s}
-                host: {command: [host]}
-                services: [{name: server, command: [server], replicas: 2, ports: {http: 80}}]
-                """)), 2);
-    }
 
     @AfterEach
     void closeNamespaces() {
@@ -69,41 +56,39 @@ class NodeNamespaceTest extends SandboxFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldDeliverAProcesssConnectionWithBothAddresses(boolean usesSandbox) throws Exception {
+    void shouldDeliverAConnectionWithBothAddresses(boolean usesSandbox) throws Exception {
         if (usesSandbox) {
             openSandbox("enabled: true");
         }
         NodeNamespace namespace = createNamespace(MEMBER);
-        openListener(namespace, new InetSocketAddress(Topology.LOCALHOST, topology.getProxyPort()));
+        openListener(namespace, new InetSocketAddress(LOCALHOST, PROXY_PORT));
 
         String output = runScript(
                 namespace,
-                "exec 3<>/dev/tcp/%s/%d; id -u; grep CapEff /proc/self/status"
-                        .formatted(topology.getAddress(PEER).getHostAddress(), PORT));
+                "exec 3<>/dev/tcp/%s/%d; id -u; grep CapEff /proc/self/status".formatted(PEER.getHostAddress(), PORT));
 
         Channel channel = acceptedChannels.take();
-        assertThat(channel.localAddress()).isEqualTo(topology.getListenAddress(PEER, PORT));
-        assertThat(((InetSocketAddress) channel.remoteAddress()).getAddress()).isEqualTo(topology.getAddress(MEMBER));
+        assertThat(channel.localAddress()).isEqualTo(new InetSocketAddress(PEER, PORT));
+        assertThat(((InetSocketAddress) channel.remoteAddress()).getAddress()).isEqualTo(MEMBER);
         assertThat(output).isEqualTo(runScript(null, "id -u; grep CapEff /proc/self/status"));
     }
 
     @Test
     void shouldLetAServerListenOnTheWildcardAddressWhileItsNodeIsConnectedToThatPortOfAPeer() throws Exception {
         NodeNamespace namespace = createNamespace(MEMBER);
-        openListener(namespace, new InetSocketAddress(Topology.LOCALHOST, topology.getProxyPort()));
+        openListener(namespace, new InetSocketAddress(LOCALHOST, PROXY_PORT));
         try (SocketChannel outgoing = namespace.getNetwork().openSocket();
                 SocketChannel incoming = namespace.getNetwork().openSocket()) {
-            outgoing.connect(topology.getListenAddress(PEER, PORT));
+            outgoing.connect(new InetSocketAddress(PEER, PORT));
             Channel proxyListener = acceptedChannels.take().parent();
 
             Channel server = openListener(namespace, new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), PORT));
-            incoming.bind(new InetSocketAddress(topology.getAddress(PEER), 0))
-                    .connect(topology.getListenAddress(MEMBER, PORT));
+            incoming.bind(new InetSocketAddress(PEER, 0)).connect(new InetSocketAddress(MEMBER, PORT));
 
             Channel channel = acceptedChannels.take();
             assertThat(channel.parent()).isSameAs(server).isNotSameAs(proxyListener);
             assertThat(((InetSocketAddress) channel.remoteAddress()).getAddress())
-                    .isEqualTo(topology.getAddress(PEER));
+                    .isEqualTo(PEER);
         }
     }
 
@@ -112,7 +97,7 @@ class NodeNamespaceTest extends SandboxFixture {
         NodeNamespace namespace = createNamespace(MEMBER);
         openListener(createNamespace(PEER), new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), PORT));
 
-        for (InetAddress address : List.of(topology.getAddress(PEER), Topology.LOCALHOST)) {
+        for (InetAddress address : List.of(PEER, LOCALHOST)) {
             try (SocketChannel socket = namespace.getNetwork().openSocket()) {
                 assertThatThrownBy(() -> socket.connect(new InetSocketAddress(address, PORT)))
                         .isInstanceOf(ConnectException.class);
@@ -134,15 +119,19 @@ class NodeNamespaceTest extends SandboxFixture {
     @Test
     void shouldNameTheRequirementsIfTheBrokerCannotCreateANamespace() throws Exception {
         try (NodeNamespaces broker = new NodeNamespaces(List.of("/usr/bin/unshare", "--user", "--"))) {
-            assertThatThrownBy(() -> broker.createNamespace(topology, MEMBER, failures::add))
+            assertThatThrownBy(() -> broker.createNamespace(createSpec(MEMBER), failures::add))
                     .hasMessageContainingAll(
                             "cannot create a network namespace: unshare", "nft_tproxy", "CAP_NET_ADMIN");
         }
     }
 
-    private NodeNamespace createNamespace(NodeId node) throws IOException {
-        namespaces.add(sandbox.getNodeNamespaces().createNamespace(topology, node, failures::add));
+    private NodeNamespace createNamespace(InetAddress node) throws IOException {
+        namespaces.add(sandbox.getNodeNamespaces().createNamespace(createSpec(node), failures::add));
         return namespaces.getLast();
+    }
+
+    private static NamespaceSpec createSpec(InetAddress node) {
+        return new NamespaceSpec(node.getHostAddress(), 16, PROXY_PORT, List.of(PORT), false);
     }
 
     private Channel openListener(NodeNamespace namespace, InetSocketAddress address) {

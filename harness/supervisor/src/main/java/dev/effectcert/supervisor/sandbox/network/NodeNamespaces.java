@@ -1,7 +1,5 @@
 package dev.effectcert.supervisor.sandbox.network;
 
-import dev.effectcert.plan.NodeId;
-import dev.effectcert.plan.Topology;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -30,27 +28,24 @@ public final class NodeNamespaces implements AutoCloseable {
     }
 
     /**
-     * Creates the namespace of {@code node}, in which each connection to another node's address reaches the listener on
-     * {@link Topology#getProxyPort}.
+     * Creates a namespace that has only a loopback interface.
      *
      * @param failureHandler as for {@link NamespaceNetwork}
      */
-    public NodeNamespace createNamespace(Topology topology, NodeId node, Consumer<RuntimeException> failureHandler)
+    public NodeNamespace createNamespace(NamespaceSpec spec, Consumer<RuntimeException> failureHandler)
             throws IOException {
         String descriptor;
         try {
             descriptor = sendRequest("create %s %s %s %s"
                     .formatted(
-                            topology.getAddress(node).getHostAddress(),
-                            Topology.RANGE_PREFIX_LENGTH,
-                            topology.getProxyPort(),
-                            topology.listPorts(node).stream()
-                                    .map(String::valueOf)
-                                    .collect(Collectors.joining(","))));
+                            spec.ipAddress(),
+                            spec.prefixLength(),
+                            spec.proxyPort(),
+                            spec.serverPorts().stream().map(String::valueOf).collect(Collectors.joining(","))));
         } catch (IOException e) {
             throw new IOException("cannot create a network namespace: " + e.getMessage() + "\n" + REQUIREMENTS, e);
         }
-        return new NodeNamespace(this, descriptor, node.namesHost(), failureHandler);
+        return new NodeNamespace(this, descriptor, spec.isHost(), failureHandler);
     }
 
     public boolean isAlive() {
