@@ -171,7 +171,8 @@ def measure_idle_cost(sample_s: int) -> None:
 def measure_acks(rate: int) -> None:
     with start_nodes():
         current_after_s = wait_until(is_current, CURRENT_TIMEOUT_S)
-        command: list[str | Path] = [LAUNCHER, "bench", "witness", CONFIG_OPTION, f"--rate={rate}", "--warmup=20"]
+        command: list[str | Path] = [LAUNCHER, "bench", "witness", CONFIG_OPTION, f"--rate={rate}", "--json"]
+        command.append("--warmup=20")
         acks = json.loads(subprocess.run(command, cwd=DIRECTORY, stdout=subprocess.PIPE, check=True).stdout)
     figures = {key: acks[key] for key in ("effectsPerSecond", "p50Ms", "p99Ms")}
     print(json.dumps({"currentAfterS": current_after_s} | figures))
