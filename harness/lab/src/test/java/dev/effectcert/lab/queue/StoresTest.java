@@ -91,7 +91,8 @@ class StoresTest extends RegistryFixture {
         startRun("run", storeBuild("red", "build", 20));
         Profile profile = Profiles.parseYaml("profile", "{extends: quick, guarantees: [at-most-once]}");
 
-        assertThat(loadPlan("run", 1, profile, true).getWorkflows()).hasSize(profile.workflows());
+        // Harness 0.1.0 archived no schedule, and its runs are sealed without one.
+        assertThat(loadPlan("run", 1, profile, true).getWorkflows()).isEmpty();
         assertThatThrownBy(() -> loadPlan("run", 1, profile, false))
                 .isInstanceOf(RunPlans.RejectedRunException.class)
                 .hasMessageContaining("guarantee");
