@@ -28,7 +28,20 @@ did not need that message. A shape that an executor also sends for other purpose
 The first version counted any unanswered request at the end of the hold as a wait. With four labs on three cores, a rival's slow first query then looked like a lock, and the search
 stopped at the read. A wait now needs one request that spans half of the hold, and no recorded stall. The search goes on if the wait does not recur.
 
+## Real engines
+
+One replay each, on three busy cores. No race added a finding.
+
+| Engine | Races | Time | Proven |
+|---|---|---|---|
+| db-scheduler | 2 | 0.9 s | Its `SELECT` of due tasks |
+| DBOS | 4 | 2.5 s | The `INSERT` of the workflow's status, by two waits |
+| Temporal | 5 | 4.6 s | Nothing: the loser's long poll outlasts the race, and every poll has that shape |
+
 ## Limits
+
+The races see only fault-free workflows. If recovery alone sends the proven shape after another request has claimed, its hold is dated as a claim, and a displaced owner could fail.
+DBOS does send its `INSERT` in recovery. Two replays that crashed the owner and held that request for 20 s passed, since no other host takes the workflow over.
 
 An unproven claim is judged as before, so the defect can still pass if the claim shares its shape, names the step only by its token, pipelines a further request,
 or is a poll whose request names nothing.
