@@ -55,3 +55,49 @@ Rejected by reasoning:
 - **`tproxy` would let any server listen at 0.0.0.0.** The prototype bound its server before any connection. An accepted socket holds the dialed port, so a
   restarted Redis replica failed with `EADDRINUSE`, from its own earlier connection to the primary. The proxy's sockets now set `SO_REUSEADDR`. A server that binds 0.0.0.0 must too, as
   those of Go, Java, Node and Rust do by default.
+- **Two agents test the tunnels.** `quick` has one group of hosts, so its second agent runs only cells. The test now uses races of four, which make two groups.
+- **The judge needed no change.** It took the exit of a manifest's only service for a time in which no claim can be granted, which is false for one member of three.
+
+## Measured in the product
+
+All figures are from two cores of a machine with a load average of 35 to 170. `NodeNamespaceBenchmark` made 1,000 namespaces in 1.40, 1.28 and 1.46 s,
+and five sockets in each in 0.67, 0.45 and 0.49 s.
+
+Each row is one run with 8 hosts, and each passed. "Sidecar" is an idle service with `replicas: 1`, which moves an existing manifest into namespaces.
+
+| Engine | How | Harness time |
+|---|---|---|
+| The Python example, without namespaces | 500 effects, two agents | 40.6 s |
+| The same with a sidecar | The same | 44.9 s |
+| `peer-forwarding` with a sidecar | 500 effects, two agents | 47.9 s |
+| BullMQ with a sidecar | 500 effects | 59.0 s |
+| `init`'s PostgreSQL host with a sidecar | 500 effects, two agents, unprivileged | 64.0 s |
+| The same | 500 effects, and five clock faults in cells | 87.0 s |
+| `mesh`, whose members call the hosts back | 4,000 effects, 31 experiments | 110.5 s |
+| `init --replicated`: three Redis and three Sentinels | `quick` | 91.8 s |
+| The same | 500 effects, in the sandbox of an unprivileged lab | 66.8 s |
+
+The first two rows are a single pair, so they do not establish a cost. In the last, 456 waits of `WAIT` were recorded as delays, and 18% of the
+concurrent synthetic duplicates would have blocked rather than failed. The cause of those waits was not found. No run had more than 8 hosts, or a second machine.
+
+## What remains
+
+Only a manifest with `replicas` or `ports` gets namespaces, which `Manifest.needsNodeNamespaces` decides. So the detection of bypasses stays for all others.
+The runs with a sidecar show that the links work for them. Making that the default still needs:
+
+1. **A mount namespace for each node,** with its own `/tmp`, `/dev/shm` and `/run`, and no other node's data directory. A socket file crosses network namespaces, so
+   `UnixBypasses` cannot go before that. And every cell now has the same ports, so a service that names a file after its port, as PostgreSQL's socket is named, would collide.
+2. **A fallback** where namespaces or `tproxy` are unavailable: `quick` and `thorough` run an engine with one service in the shared network, record that, and do not certify. Today such a machine runs every
+   manifest without the new keys as before, and refuses the others when it creates the first namespace. That refusal belongs before the run starts.
+3. **A decision for `run`,** whose engines can now reach a store or a test's server outside the deployment. A namespace ends that, and needs an upgrade note.
+4. **Full-size runs** with 200 and 1,000 hosts, alternating with the shared network. A host costs about seven more descriptors, which `Preflight` does not count.
+
+Then delete `BypassMonitor`, `ProxyBypasses`, `UnixBypasses`, `PauseBudget`, `PeerPortFilter`, `SocketPeers`, `UnixPeers`, both socket tables, `SocketBroker` with `SocketPool`,
+and the links of `LinkProxy` that `NodeLinks` replaces.
+
+Faults of members need these:
+
+- A member's connections have no policy, framer or observer. `NodeLinks.createPlainConnection` is the place for them, and a connection to a member must then pass its inbound address as one to a host does.
+- A member that exits by itself is an outage for all hosts (`MemberExitTest`), and `ServiceExited` names it by text and not by `NodeId`.
+- `PlanSettings` withholds certification from every manifest with the new keys, and `Exclusions` and the report's summary say so.
+- Restate was not run in these namespaces.
