@@ -318,7 +318,7 @@ class DroppedAgentTest {
 
     /** The correct engine's owner stalls and loses its lease. Its agent is lost before that stall ends. */
     @Test
-    void knownIssueUnjustifiedRepeatJustBeforeTheLossOfItsAgentDoesNotFail() {
+    void limitUnjustifiedRepeatJustBeforeTheLossOfItsAgentDoesNotFail() {
         MemoryEvidence correct = recordTakeover(/* isOwnerStalled= */ true, Reason.UNDETERMINED_REPEAT);
         MemoryEvidence broken = recordTakeover(/* isOwnerStalled= */ false, Reason.UNJUSTIFIED_REPEAT);
         Outcome outcome = Judge.judgeEvidence(broken).outcome();

@@ -90,7 +90,7 @@ class ExperimentJudgeTest {
 
     /** An engine with a broken drain leaves these records if its adapter never calls it, and so does a crash-only engine. */
     @Test
-    void knownIssueRunPassesWithAnUntestedDrain() {
+    void limitRunPassesWithAnUntestedDrain() {
         stopHost(/* exitsAtGate= */ true);
         cell.addEvents(new HostStarting(History.RESTARTED_A), new HostReady(History.RESTARTED_A), new FaultHealed(0))
                 .startExperiment(SINGLE)

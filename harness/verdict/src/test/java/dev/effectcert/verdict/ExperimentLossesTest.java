@@ -253,7 +253,7 @@ class ExperimentLossesTest {
 
     /** The peer takes the step over because a status request timed out. A liveness probe leaves the same records. */
     @Test
-    void knownIssueHeldReplyToAnyRequestOfAPeerExcusesATakeover() {
+    void limitHeldReplyToAnyRequestOfAPeerExcusesATakeover() {
         Reason reason = scriptStep()
                 .holdAtGate(A, "first", 5, 3500)
                 .addEvent(3000, new MessageHeld(A, "status", true, false, 0, true, 2_700_000_000L, 0L))

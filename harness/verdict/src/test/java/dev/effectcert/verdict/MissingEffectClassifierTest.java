@@ -138,7 +138,7 @@ class MissingEffectClassifierTest {
 
     /** The crashed host can have claimed the step by a key of the engine's own, which leaves no record. */
     @Test
-    void knownIssueLossOfAnyHostExcusesAStepThatASharedQueueAbandoned() {
+    void limitLossOfAnyHostExcusesAStepThatASharedQueueAbandoned() {
         var script = showIds(abandonUntil(50)).injectFault(CRASH, REMOTE, 10, 3000);
         script.addEvent(History.SETUP_MS + 20, new PassingRun(script.history).createAttempt(1, History.C, "first"));
 

@@ -160,7 +160,7 @@ class RacesTest {
 
     /** No hold can outlast every delay, because the winner's lease would expire. */
     @Test
-    void knownIssueRacerThatIgnoresItsReplyAndReportsLateIsCounted() throws Exception {
+    void limitRacerThatIgnoresItsReplyAndReportsLateIsCounted() throws Exception {
         startEngine(1, true, createRegisters(), (host, key, store) -> {
             new DataOutputStream(store.getOutputStream()).writeUTF(RegisterService.WRITE + key);
             Thread.sleep(BARRIER_TIMEOUT.dividedBy(2));

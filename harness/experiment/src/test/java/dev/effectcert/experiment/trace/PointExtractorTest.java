@@ -350,7 +350,7 @@ class PointExtractorTest {
 
     /** The limit bounds the experiments of an engine whose every request has a random word. */
     @Test
-    void knownIssueThirteenthOperationOfOneShapeIsNoPoint() {
+    void limitThirteenthOperationOfOneShapeIsNoPoint() {
         Run run = new Run();
         for (char suffix = 'a'; suffix <= 'm'; suffix++) {
             run.addExchange(0, "call", "operation_" + suffix + " workflow-1", "");

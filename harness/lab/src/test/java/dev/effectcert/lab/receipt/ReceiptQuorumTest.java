@@ -63,7 +63,7 @@ class ReceiptQuorumTest {
 
     /** The survivors hold the same records as after a restore that only the lost machine could reveal. */
     @Test
-    void knownIssueRunWaitsForAMachineThatIsDownSinceTheRestartOfTheShard() {
+    void limitRunWaitsForAMachineThatIsDownSinceTheRestartOfTheShard() {
         List<Address> holders =
                 IntStream.rangeClosed(1, 4).mapToObj(Address::ofLoopback).toList();
         boolean isAccepted =
@@ -74,7 +74,7 @@ class ReceiptQuorumTest {
 
     /** After a restore, the loss of that one node would hide the verdict. */
     @Test
-    void knownIssueRunWaitsWhileOneCoordinatorIsTheOnlyHolderThatIsUp() {
+    void limitRunWaitsWhileOneCoordinatorIsTheOnlyHolderThatIsUp() {
         List<Address> holders =
                 IntStream.rangeClosed(1, 3).mapToObj(Address::ofLoopback).toList();
         boolean isAccepted = isAccepted(holders, holders.subList(1, 3), Set.of(holders.getLast()), 0, 0, 0);

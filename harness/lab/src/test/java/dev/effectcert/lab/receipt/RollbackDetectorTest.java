@@ -256,7 +256,7 @@ class RollbackDetectorTest extends RegistryFixture {
 
     /** No node then holds any trace of the verdict. */
     @Test
-    void knownIssueRollbackOfEveryNodeGoesUndetected() throws IOException {
+    void limitRollbackOfEveryNodeGoesUndetected() throws IOException {
         finishRun(Outcome.PASS);
         rollBackTo("run");
         for (String name : List.of("first", "second")) {

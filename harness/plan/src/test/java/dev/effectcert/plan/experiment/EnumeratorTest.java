@@ -286,7 +286,7 @@ class EnumeratorTest {
     /** A run can pass although such a fault never reached its point, or had no shifted clock. */
     @ParameterizedTest
     @ValueSource(strings = {"background message", "sequence", "clock"})
-    void knownIssuePassDoesNotNeedEveryFault(String kind) {
+    void limitPassDoesNotNeedEveryFault(String kind) {
         Trace trace = new Trace(
                 TRACE.base(), POINTS, kind.equals("background message") ? List.of(CLAIM) : List.of(), true, false);
         Predicate<Experiment> isOfKind = experiment -> switch (kind) {

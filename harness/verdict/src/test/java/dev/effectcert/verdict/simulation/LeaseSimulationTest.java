@@ -154,7 +154,7 @@ class LeaseSimulationTest {
 
     /** Such a violation leaves the records of a permitted repeat. */
     @Test
-    void knownIssueSomeViolationsBesideAFaultPass() {
+    void limitSomeViolationsBesideAFaultPass() {
         assertThatThrownBy(() -> assertThat(Collections.frequency(listOutcomesBesideAFault(), Outcome.PASS))
                         .as("passing violations")
                         .isZero())
