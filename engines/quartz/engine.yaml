@@ -6,6 +6,8 @@ capabilities: [step-retries, timers, schedules]
 timings:
   # Quartz recovers a node's jobs 7.5 s after the node's check-in was due.
   takeoverTimeout: 7.5s
+  # A host compares the check-ins of the others with its own clock.
+  clockSkewTolerance: 1s
   recoveryDeadline: 30s
   ackTimeout: 2s
   redeliveryHorizon: 10s

@@ -8,3 +8,5 @@ engines:
   - {engine: "reference:session-timeout-undeclared", outcome: blocked, requirement: single-effect, reason: undeclared-setting, experiment: experiments/pause-after-claim.json}
   - {engine: "reference:claims-ahead", outcome: pass, profile: profiles/claims-ahead.yaml}
   - {engine: "reference:claims-ahead-unobserved", outcome: blocked, requirement: single-effect, reason: claims-ahead-not-observed, profile: profiles/claims-ahead.yaml}
+  - {engine: "reference:claims-ahead-denied", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/pause-in-timer.json}
+  - {engine: "reference:claims-ahead-undeclared", outcome: blocked, requirement: single-effect, reason: undeclared-setting, experiment: experiments/pause-in-timer.json}
