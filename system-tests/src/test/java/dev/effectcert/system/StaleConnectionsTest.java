@@ -60,8 +60,9 @@ class StaleConnectionsTest {
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).reason()).isEqualTo(expected);
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).findings())
                 .filteredOn(finding -> finding.reason() == Reason.UNJUSTIFIED_REPEAT)
-                .matches(findings -> findings.stream().anyMatch(finding -> finding.message().contains("slow-step"))
-                        == (expected != Reason.SATISFIED));
+                .matches(findings ->
+                        findings.stream().anyMatch(finding -> finding.message().contains("slow-step"))
+                                == (expected != Reason.SATISFIED));
         assertThat(listFirstCellEvents())
                 .containsSubsequence("CRASH_SERVICES", "exit", "exit", "exit", "HOLD_STEP", "CRASH_SERVICES")
                 .last()
@@ -85,7 +86,9 @@ class StaleConnectionsTest {
     void shouldNeitherPassNorFailARepeatAfterAClosedConnection(String options, List<Injection> injections, String rule)
             throws Exception {
         Verdict verdict = ReplayProcess.replayExperiment(
-                directory, writeEngine(options), new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, injections));
+                directory,
+                writeEngine(options),
+                new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, injections));
 
         assertThat(verdict.outcome()).as(verdict.summary()).isIn(Outcome.BLOCKED, Outcome.RUNNER_BLOCKED);
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).findings())
@@ -118,7 +121,11 @@ class StaleConnectionsTest {
                 .map(EvidenceRecord::event)
                 .flatMap(event -> switch (event) {
                     case ExperimentStarted started ->
-                        Stream.of(started.experiment().injections().getFirst().action().name());
+                        Stream.of(started.experiment()
+                                .injections()
+                                .getFirst()
+                                .action()
+                                .name());
                     case HostExited _ -> Stream.of("exit");
                     default -> Stream.<String>empty();
                 })
