@@ -9,6 +9,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.ArrayList;
@@ -237,8 +238,8 @@ public final class ExperimentScheduler implements JobSource {
         // A pass does not need a message that may not recur, but it gets as many chances as one that must.
         List<Injection> injections = result.job().experiment().injections();
         boolean hasMissedMessage = result.status() == Status.POINT_NOT_REACHED
-                && injections.size() == 1
-                && injections.getFirst().point().kind().isMessage();
+                && injections.getFirst().point().kind().isMessage()
+                && injections.stream().skip(1).map(Injection::point).allMatch(Point.PREVIOUS_FAULT::equals);
         return state.isRequired
                         || hasMissedMessage
                         || state.undisturbedAgents.size() < ExperimentAttempt.MIN_UNDISTURBED_COUNT

@@ -179,6 +179,9 @@ class ExperimentSchedulerTest {
     })
     void shouldRetryByStatus(Status status, long requiredAttemptCount, long optionalAttemptCount) {
         run.status = status;
+        List<Point> points = new ArrayList<>(POINTS);
+        points.add(new Point(Point.Kind.REPLY, 0, "CLAIM ?", Point.Filter.NAMES_WORKFLOW, 7));
+        run.pointsOfAgent = _ -> points;
 
         Map<Experiment, Long> attemptCounts =
                 run.finishRun(0, 1).stream().collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
@@ -187,15 +190,20 @@ class ExperimentSchedulerTest {
                 .containsValues(true, false)
                 .allSatisfy((experiment, isRequired) -> assertThat(attemptCounts.get(experiment))
                         .isEqualTo(
-                                isRequired || (status == Status.POINT_NOT_REACHED && isSingleMessageFault(experiment))
+                                isRequired || (status == Status.POINT_NOT_REACHED && hasOnlyOneMessagePoint(experiment))
                                         ? requiredAttemptCount
                                         : optionalAttemptCount));
         assertThat(run.isRequiredByExperiment.entrySet())
-                .anyMatch(entry -> !entry.getValue() && isSingleMessageFault(entry.getKey()));
+                .filteredOn(entry -> !entry.getValue() && hasOnlyOneMessagePoint(entry.getKey()))
+                .extracting(entry -> entry.getKey().injections().size())
+                .contains(1, 2);
     }
 
-    private static boolean isSingleMessageFault(Experiment experiment) {
-        return experiment.injections().size() == 1
+    private static boolean hasOnlyOneMessagePoint(Experiment experiment) {
+        return experiment.injections().stream()
+                                .filter(injection -> injection.point().kind() != Point.Kind.PREVIOUS_FAULT)
+                                .count()
+                        == 1
                 && experiment.injections().getFirst().point().kind().isMessage();
     }
 
@@ -210,7 +218,7 @@ class ExperimentSchedulerTest {
         assertThat(attempts.stream()
                         .filter(experiment -> !run.isRequiredByExperiment.getOrDefault(experiment, true))
                         .filter(experiment ->
-                                laterStatus != Status.POINT_NOT_REACHED || !isSingleMessageFault(experiment))
+                                laterStatus != Status.POINT_NOT_REACHED || !hasOnlyOneMessagePoint(experiment))
                         .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
                         .values())
                 .containsOnly(3L);
