@@ -43,7 +43,7 @@ engines:
   - {engine: "reference:shared-delivery-id", outcome: fail, requirement: stable-identity, reason: shared-delivery-id, scenarios: [parallel-branches]}
   - {engine: "reference:lost-effect", outcome: fail, requirement: no-lost-effect, reason: lost-effect, profile: profiles/short-load.yaml}
   - {engine: "reference:at-most-once-lost-effect", outcome: fail, requirement: no-lost-effect, reason: lost-effect, profile: profiles/short-load.yaml}
-  - {engine: "reference:assumed-delivered", outcome: fail, requirement: no-lost-effect, reason: lost-effect, scenarios: [crash/after-ack]}
+  - {engine: "reference:assumed-delivered", outcome: fail, requirement: no-lost-effect, reason: lost-effect, profile: profiles/after-ack.yaml}
   - {engine: "reference:payload-deduplication", outcome: fail, requirement: delivery-works, reason: lost-effect, profile: profiles/short-load.yaml}
   - {engine: "reference:rate-limit-dropped", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/rate-limit-dropped.json}
   - {engine: "reference:close-taken-for-ack", outcome: fail, requirement: no-lost-effect, reason: lost-effect, experiment: experiments/close-taken-for-ack.json}

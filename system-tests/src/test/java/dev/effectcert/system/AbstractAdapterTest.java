@@ -33,7 +33,13 @@ abstract class AbstractAdapterTest {
 
     final void assertVerdict(String manifest, Outcome outcome, Requirement requirement, Reason reason)
             throws Exception {
-        Verdict verdict = runAdapter(manifest);
+        assertVerdict(manifest, TestProfiles.QUICK, outcome, requirement, reason);
+    }
+
+    final void assertVerdict(
+            String manifest, String profileYaml, Outcome outcome, Requirement requirement, Reason reason)
+            throws Exception {
+        Verdict verdict = runAdapter(manifest, profileYaml);
 
         assertThat(verdict.outcome())
                 .as("the outcome of %s", verdict.requirements())
@@ -42,11 +48,13 @@ abstract class AbstractAdapterTest {
     }
 
     /** Runs {@code manifest} into the directory {@code out}, and checks the exit code and the signed output against the verdict. */
-    final Verdict runAdapter(String manifest) throws Exception {
+    final Verdict runAdapter(String manifest, String profileYaml) throws Exception {
         Files.createSymbolicLink(directory.resolve("engines"), ENGINES);
 
-        try (CommandProcess run =
-                startCommand(directory, "run --profile quick --seed 1 --output out --engine engines/" + manifest)) {
+        try (CommandProcess run = startCommand(
+                directory,
+                "run %s --seed 1 --output out --engine engines/%s"
+                        .formatted(TestProfiles.writeProfile(directory, profileYaml), manifest))) {
             run.getHandle().onExit().get(RUN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
             assertThat(directory.resolve("out/verdict.json"))
                     .as("%s", run.readStderr())

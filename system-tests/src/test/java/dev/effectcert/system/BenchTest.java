@@ -24,7 +24,8 @@ class BenchTest {
 
     @Test
     void shouldReportLoadRateOfPassingRun() throws Exception {
-        JsonNode result = runBenchmark("run --profile quick --seed 1");
+        JsonNode result =
+                runBenchmark("run --seed 1 " + TestProfiles.writeProfile(directory, TestProfiles.readShortLoad()));
 
         assertThat(result.get("effectsPerSecond").longValue()).isPositive();
         assertThat(result.at("/counts/effects").intValue())

@@ -16,6 +16,10 @@ class BullMqAdapterTest extends AbstractAdapterTest {
         assertOnlyDifference("bullmq/skip-lock-renewal.yaml", "RENEWAL: false", "RENEWAL: true");
 
         assertVerdict(
-                "bullmq/skip-lock-renewal.yaml", Outcome.FAIL, Requirement.SINGLE_EFFECT, Reason.UNJUSTIFIED_REPEAT);
+                "bullmq/skip-lock-renewal.yaml",
+                TestProfiles.readShortLoad("slow-step"),
+                Outcome.FAIL,
+                Requirement.SINGLE_EFFECT,
+                Reason.UNJUSTIFIED_REPEAT);
     }
 }

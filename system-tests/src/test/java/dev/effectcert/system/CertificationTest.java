@@ -54,7 +54,10 @@ class CertificationTest {
     @Test
     void shouldExitWithOneAndNameTheReasonOfAFailure() throws Exception {
         CommandProcess run = runCommand(
-                directory, "run --profile quick --seed 2 --output out --engine reference:read-then-write-claim", 1);
+                directory,
+                "run --seed 2 --output out --engine reference:read-then-write-claim "
+                        + TestProfiles.writeProfile(directory, TestProfiles.readShortLoad()),
+                1);
 
         assertThat(run.readStdout()).startsWith("fail: exactly-once").contains(Reason.REPEATED_EFFECT.getCode());
         GroundTruthComparison.assertMatchesGroundTruth(directory.resolve("out"));

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 
 /** Three witness daemons and two agent daemons from a config file, for tests that act as the coordinator. */
 final class DaemonLab implements AutoCloseable {
-    private static final String NARROW_RACES = "races: {widths: {2: 1, 4: 1}}\n";
+    static final String NARROW_RACES = "races: {widths: {2: 1, 4: 1}}\n";
     static final String QUICK_PROFILE = TestProfiles.QUICK + NARROW_RACES;
 
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(1);

@@ -38,7 +38,7 @@ class DbSchedulerAdapterTest extends AbstractAdapterTest {
     /** Default polling has a real duplicate, which a long hold in the load exposes if it begins just after a claim. */
     @Test
     void shouldPassWithDefaultPollingUnlessTheLoadExposesItsDuplicate() throws Exception {
-        Verdict verdict = runAdapter("db-scheduler/default-polling.yaml");
+        Verdict verdict = runAdapter("db-scheduler/default-polling.yaml", TestProfiles.QUICK);
 
         assertThat(verdict.getResult(Requirement.EXCLUSIVE_CLAIM).reason()).isEqualTo(Reason.SATISFIED);
         assertThat(verdict.requirements())

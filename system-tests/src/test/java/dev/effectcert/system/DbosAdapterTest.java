@@ -20,7 +20,11 @@ class DbosAdapterTest extends AbstractAdapterTest {
     @Test
     void shouldFindSharedDbosExecutorIdByRestartingRival() throws Exception {
         assertVerdict(
-                "dbos/shared-executor-id.yaml", Outcome.FAIL, Requirement.SINGLE_EFFECT, Reason.UNJUSTIFIED_REPEAT);
+                "dbos/shared-executor-id.yaml",
+                TestProfiles.readShortLoad("rival-restart"),
+                Outcome.FAIL,
+                Requirement.SINGLE_EFFECT,
+                Reason.UNJUSTIFIED_REPEAT);
 
         // Other restarts cause repeats by chance, and verdict.json keeps only the first findings.
         assertThat(new RunEvidence(directory.resolve("out"))

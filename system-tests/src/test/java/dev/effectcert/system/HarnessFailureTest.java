@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("long")
 class HarnessFailureTest {
-    private static final String RUN = "run --engine reference --profile quick --seed 3 --output out";
+    private static final String RUN = "run --engine reference --seed 3 --output out";
     // The quick profile's load lasts more than 2 s, so effects are in flight after this delay.
     private static final Duration KILL_DELAY = Duration.ofMillis(500);
 
@@ -34,8 +34,10 @@ class HarnessFailureTest {
     void shouldKeepOutcomeAndEffectCountWhenOneWitnessIsKilled() throws Exception {
         killDuringLoad(RUN, List.of("witness-0"), 0);
 
-        assertThat(readVerdict(directory.resolve("out")).counts().effects())
-                .isEqualTo(Profiles.load(Profiles.QUICK).steps());
+        Verdict verdict = readVerdict(directory.resolve("out"));
+        assertThat(verdict.counts().effects())
+                .isEqualTo(verdict.counts().steps())
+                .isGreaterThan(Profiles.load(Profiles.QUICK).steps());
         runCommand(directory, "verify out --allow-unauthenticated", 0);
     }
 
@@ -54,7 +56,8 @@ class HarnessFailureTest {
 
     @Test
     void shouldPrintCauseOfUnpublishedBenchmarkRun() throws Exception {
-        try (CommandProcess run = startCommand(directory, "bench run --profile quick")) {
+        try (CommandProcess run = startCommand(
+                directory, "bench run " + TestProfiles.writeProfile(directory, TestProfiles.readFewScenarios()))) {
             run.awaitStage("load");
             List.of("witness-1", "witness-2").forEach(node -> run.findNode(node).destroyForcibly());
             run.assertExitCode(3);
@@ -80,7 +83,8 @@ class HarnessFailureTest {
     }
 
     private String killDuringLoad(String arguments, List<String> nodes, int expectedExitCode) throws Exception {
-        try (CommandProcess run = startCommand(directory, arguments)) {
+        try (CommandProcess run = startCommand(
+                directory, arguments + " " + TestProfiles.writeProfile(directory, TestProfiles.readFewScenarios()))) {
             run.awaitStage("load");
             Thread.sleep(KILL_DELAY);
             nodes.forEach(

@@ -27,7 +27,8 @@ class ImageBuildTest {
             lab.startNodes();
             CommandProcess submit = CommandProcess.runCommand(
                     directory,
-                    "submit --engine build --profile quick --seed 1 --wait --lab credentials/clients/red.yaml",
+                    "submit --engine build --seed 1 --wait --lab credentials/clients/red.yaml "
+                            + TestProfiles.writeProfile(directory, TestProfiles.readShortLoad()),
                     0);
 
             assertThat(submit.readStderr()).contains("The build has 2 files", "  image.tar\n");

@@ -106,7 +106,7 @@ class LabPartitionTest {
                 lab.client.uploadBuild(CommandProcess.LAUNCHER.resolveSibling("engines/variants/unmodified.yaml"));
         String runId = lab.client
                 .submitRun(new RunRequest(
-                        build.buildId(), null, "{extends: quick, races: {widths: {2: 1, 4: 1}}}", 7L, "key"))
+                        build.buildId(), null, TestProfiles.readShortLoad() + DaemonLab.NARROW_RACES, 7L, "key"))
                 .runId();
         LabFixture.waitUntil(
                 "stage services",

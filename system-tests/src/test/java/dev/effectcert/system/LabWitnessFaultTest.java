@@ -63,7 +63,7 @@ class LabWitnessFaultTest {
     void shouldKeepAcksAndVerdictWhenAllWitnessNodesAreKilled() throws Exception {
         try (LabFixture lab = new LabFixture(directory)) {
             lab.startNodes();
-            String runId = lab.submitVariant("unmodified", TestProfiles.QUICK);
+            String runId = lab.submitVariant("unmodified", TestProfiles.readFewScenarios());
             lab.awaitStage(runId, "load");
             restartWitnesses(lab);
 

@@ -38,8 +38,9 @@ class NoisyRunTest {
                 startScript("copy-variant " + variant + " engine VARIANT_HEALTH_DELAY_MS=300 VARIANT_LONG_POLL=true")) {
             copy.assertExitCode(0);
         }
-        try (CommandProcess run = startScript("run-with-pauses agent-0 " + pauseCount
-                + " 1 0.3 --profile quick --seed 1 --output out --engine engine")) {
+        try (CommandProcess run =
+                startScript("run-with-pauses agent-0 " + pauseCount + " 1 0.3 --seed 1 --output out --engine engine "
+                        + TestProfiles.writeProfile(directory, TestProfiles.readFewScenarios()))) {
             run.getHandle().onExit().get(5, TimeUnit.MINUTES);
         }
 

@@ -4,15 +4,17 @@ import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import java.io.IOException;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
-@Order(1)
 class QuartzDefaultLockingAdapterTest extends AbstractAdapterTest {
     @Test
     void shouldFindUnjustifiedRepeat() throws Exception {
         assertVerdict(
-                "quartz/default-locking.yaml", Outcome.FAIL, Requirement.EXCLUSIVE_CLAIM, Reason.UNJUSTIFIED_REPEAT);
+                "quartz/default-locking.yaml",
+                TestProfiles.readShortLoad("slow-step"),
+                Outcome.FAIL,
+                Requirement.EXCLUSIVE_CLAIM,
+                Reason.UNJUSTIFIED_REPEAT);
     }
 
     @Test

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("long")
 class ServiceCrashTest {
     private static final String PROFILE =
-            "{extends: thorough, experiments: {pairsPerFault: 0, filter: '2-step workflow: after completion, crash the services'}}";
+            "{extends: thorough, faults: {scenarioFilter: ^slow-step$}, experiments: {pairsPerFault: 0, filter: '2-step workflow: after completion, crash the services'}}";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

@@ -40,8 +40,9 @@ class SlowShardTest {
     @CsvSource({"1, unmodified, 0, 0", "2, unmodified, 0, 0", "2, rare-duplicate, 1, 1"})
     void shouldCountExactlyWhileShardsPauseForLongerThanAckTimeout(
             int slowShardCount, String variant, int expectedExitCode, int expectedDuplicateCount) throws Exception {
-        String options = "%s 1.5 1 --shards 2 --profile quick --seed 4 --output out --engine reference:%s"
-                .formatted(slowShardCount, variant);
+        String options = "%s 1.5 1 --shards 2 %s --seed 4 --output out --engine reference:%s"
+                .formatted(
+                        slowShardCount, TestProfiles.writeProfile(directory, TestProfiles.readFewScenarios()), variant);
         List<String> command = new ArrayList<>(List.of(options.split(" ")));
         command.addFirst(CommandProcess.LAUNCHER
                 .resolveSibling("scripts/run-with-slow-shards")

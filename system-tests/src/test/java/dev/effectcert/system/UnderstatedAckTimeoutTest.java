@@ -36,7 +36,12 @@ class UnderstatedAckTimeoutTest {
                 build.resolve("engine.py"),
                 Files.readString(EXAMPLE.resolve("engine.py")).replace("def deliver_effect(", DEFECTIVE_DELIVERY));
 
-        CommandProcess.runCommand(directory, "run --engine build/engine.yaml --profile quick --seed 1 --output out", 1);
+        CommandProcess.runCommand(
+                directory,
+                "run --engine build/engine.yaml --seed 1 --output out "
+                        + TestProfiles.writeProfile(
+                                directory, TestProfiles.readShortLoad("withheld-ack/effect-stored")),
+                1);
 
         assertThat(new RunEvidence(directory.resolve("out"))
                         .judgeScenario("withheld-ack/effect-stored")

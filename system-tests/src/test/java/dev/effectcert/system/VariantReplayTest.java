@@ -38,7 +38,7 @@ class VariantReplayTest {
     @BeforeAll
     static void replayVariants() throws Exception {
         // A replay mostly waits, and the other tests need most of the machine.
-        int parallelism = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+        int parallelism = Math.max(2, Runtime.getRuntime().availableProcessors() / 6);
         try (CommandProcess selftest = CommandProcess.startCommand(
                 directory,
                 "selftest --short --keep --json --output out --parallel %d --variants %s"
