@@ -74,6 +74,7 @@ final class CellHooks implements GatewayHooks {
     private final class GateResponse implements PendingResponse {
         private final PendingResponse response;
         private final GateOpened opening;
+        private final Thread enteringThread = Thread.currentThread();
         private boolean isHeld;
         private boolean isAnswered;
 
@@ -116,7 +117,8 @@ final class CellHooks implements GatewayHooks {
         }
 
         private synchronized void recordOpening() {
-            if (isHeld && !isAnswered) {
+            // The listener can wake another thread, which opens a held gate before markHeld is called.
+            if ((isHeld || !enteringThread.equals(Thread.currentThread())) && !isAnswered) {
                 recorder.recordEvent(opening);
             }
             isAnswered = true;

@@ -4,7 +4,7 @@ import dev.effectcert.gateway.PendingResponse;
 import java.util.concurrent.CompletableFuture;
 
 /** Completes {@code outcome} with "sent", "closed" or the cause of a refusal. */
-final class FakeResponse implements PendingResponse {
+public final class FakeResponse implements PendingResponse {
     final CompletableFuture<String> outcome = new CompletableFuture<>();
 
     @Override
