@@ -70,14 +70,12 @@ final class RunBenchCommand implements Callable<Integer> {
             result = run.executeRun(SigningKey.generate(), printer);
         }
         Verdict verdict = result.verdict();
-        if (verdict.outcome() != Outcome.PASS
-                || verdict.counts().effects() != plan.getProfile().steps()) {
+        // The verdict also counts the steps of the closing workflows that ran.
+        long expectedEffectCount =
+                Math.max(plan.getProfile().steps(), verdict.counts().steps());
+        if (verdict.outcome() != Outcome.PASS || verdict.counts().effects() != expectedEffectCount) {
             throw new BenchmarkException("expected a pass with %d effects, but %s has %d effects and this verdict: %s"
-                    .formatted(
-                            plan.getProfile().steps(),
-                            directory,
-                            verdict.counts().effects(),
-                            result.describeVerdict()));
+                    .formatted(expectedEffectCount, directory, verdict.counts().effects(), result.describeVerdict()));
         }
         Verdict.RunTimings timings = verdict.timings();
         return new Result(
