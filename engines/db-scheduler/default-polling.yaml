@@ -6,6 +6,7 @@ capabilities: [step-retries, timers, schedules]
 timings:
   # An execution is dead after 5 missed heartbeats, which are 1 s apart. The last one can be 1 s old.
   takeoverTimeout: 4s
+  # A host compares the heartbeats of the others with its own clock.
   clockSkewTolerance: 2s
   recoveryDeadline: 20s
   ackTimeout: 2s

@@ -114,6 +114,7 @@ final class GroundTruthComparison {
                         Reason.REPEATED_EFFECT,
                         Reason.UNJUSTIFIED_REPEAT,
                         Reason.UNDETERMINED_REPEAT,
+                        Reason.UNDECLARED_SETTING,
                         Reason.REPEAT_DURING_LAB_NOISE,
                         Reason.EXPLAINED_REPEAT,
                         Reason.AVOIDABLE_REPEAT))
