@@ -22,6 +22,7 @@ import dev.effectcert.plan.Profile;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.ExperimentResult;
 import dev.effectcert.verdict.timeline.Recorded;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -176,12 +177,20 @@ class InterleavingTest {
                 .orElseThrow();
         long startNs = evidence.getFirstTimeNs(PhaseStarted.class, event -> event.phase() == Phase.LOAD);
         int inFlightCount = 0;
+        var submittedWorkflows = new HashSet<Integer>();
         var submittedLengths = new IntSummaryStatistics();
         for (var record : evidence.listEvents(
                 WorkflowEvent.class,
                 event -> event.workflow() >= first.index() && !(event instanceof WorkflowEvent.WorkflowNamed))) {
             if (!(record.event() instanceof WorkflowSubmitted)) {
                 inFlightCount--;
+                continue;
+            }
+            // The oldest workflows are submitted again after the load, and have no second completion.
+            if (!submittedWorkflows.add(record.event().workflow())) {
+                assertThat(inFlightCount)
+                        .as("workflows in flight at a resubmission")
+                        .isZero();
                 continue;
             }
             inFlightCount++;
