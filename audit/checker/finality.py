@@ -51,7 +51,7 @@ def check_hosts_outlive_quiet_window(_history: History, run: Run) -> Iterator[st
         return
     cells = {deployment.bundle.cell for deployment in run.list_retained_deployments()}
     for (cell, host), exit_time in run.exit_times.items():
-        remaining_s = sent_times[0] + run.workload.quiet_window_s - exit_time
+        remaining_s = sent_times[0] + _get_required_silence_s(run) - exit_time
         if cell in cells and remaining_s > CLOCK_TOLERANCE_S:
             yield f"pass, although host {host} of cell {cell} exited {remaining_s:.1f} s before the quiet window ended"
 

@@ -88,10 +88,11 @@ class PostgresLinkTest {
         Verdict verdict = replayExperiment(
                 options, new Injection(Point.atStep(Point.Kind.GATE, 0), ActionKind.HOLD_STEP, Release.COMPLETION));
 
-        // The doubt does not cover a broken engine's repeat that happens to precede the end, or to be the owner's own.
+        // Filling the server can take most of a lease, and a refusal that late may not cover the broken engine's
+        // repeat.
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).reason())
                 .as(verdict.summary())
-                .isIn(expected, options.contains("no-renewals") ? Reason.UNJUSTIFIED_REPEAT : expected);
+                .isIn(expected, options.equals("refused-login no-renewals") ? Reason.UNJUSTIFIED_REPEAT : expected);
         assertThat(listEvents(ConnectionEnded.class))
                 .filteredOn(end -> end.initiator() == Initiator.TARGET)
                 .matches(ends -> ends.isEmpty() == (failedRequest == null))

@@ -160,7 +160,8 @@ class ClaimBoundTest {
     /** The first message can be a status request and the second the claim, which a prefetcher sends in the other order. */
     @Test
     void shouldNotCountTimeInTheStoresQueueTowardTheStepTimeout() {
-        scriptQueuedStep(null, -3000, 3990).assertRepeat(Reason.UNDECLARED_SETTING);
+        scriptQueuedStep(null, -3000, 3990).assertRepeat(Reason.UNDETERMINED_REPEAT);
+        scriptQueuedStep(true, -3000, 3990).assertRepeat(Reason.UNDETERMINED_REPEAT);
         scriptQueuedStep(null, 100, 3990).assertRepeat(Reason.UNDECLARED_SETTING);
         scriptQueuedStep(false, 100, 3990).assertRepeat(Reason.UNDETERMINED_REPEAT);
         scriptQueuedStep(null).assertRepeat(Reason.UNDETERMINED_REPEAT);

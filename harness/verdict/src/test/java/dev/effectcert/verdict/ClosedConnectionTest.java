@@ -8,8 +8,10 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.C;
 import static dev.effectcert.verdict.Reason.AVOIDABLE_REPEAT;
+import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNDETERMINED_REPEAT;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
+import static dev.effectcert.verdict.RepeatScripts.changeManifest;
 import static dev.effectcert.verdict.RepeatScripts.rerunAtGate;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
@@ -21,6 +23,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.NodeId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,5 +144,43 @@ class ClosedConnectionTest {
                 .resetConnection(A, PENDING, 10)
                 .addEvent(11, new ConnectionReopened(A, StepScript.STORE))
                 .assertRepeat(AVOIDABLE_REPEAT);
+    }
+
+    @Test
+    void shouldLetADisplacedOwnerReconnectBeforeItsGate() {
+        History.create(changeManifest(fields -> fields.put("claimsAhead", false)))
+                .scriptLoadStep()
+                .holdRequest(A, 0, false, 4, 3000)
+                .resetConnection(A, PENDING, 3001)
+                .sendEffect(B, "second", 2100)
+                .addEvent(5400, new ConnectionReopened(A, StepScript.STORE))
+                .holdAtGate(A, "first", 5500, 5501)
+                .sendEffect(A, "first", 5502)
+                .assertRepeat(EXPLAINED_REPEAT);
+    }
+
+    /** Host C's exit is recorded at 1 s. */
+    @ParameterizedTest
+    @CsvSource({"600, UNDETERMINED_REPEAT", "980, AVOIDABLE_REPEAT"})
+    void shouldProveALossByAPeersExitOnlyWithARequestThatFailedInItsDowntime(long closeMs, Reason expected) {
+        StepScript script = rerunAtGate(
+                History.create(changeManifest(
+                                fields -> fields.putArray("capabilities").add("peer-links")))
+                        .scriptLoadStep(),
+                B,
+                1100,
+                3000);
+        script.addEvent(
+                        2,
+                        new WorkflowNamed(
+                                script.history
+                                        .plan
+                                        .getWorkflowOfStep(script.step)
+                                        .index(),
+                                C,
+                                0))
+                .addEvent(closeMs, new ConnectionEnded(A, NodeId.ofHost(C.host()), false, TARGET, PENDING, "", 1))
+                .addEvent(1000, new HostExited(C, 137, false))
+                .assertRepeat(expected);
     }
 }

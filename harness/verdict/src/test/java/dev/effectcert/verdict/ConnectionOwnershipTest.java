@@ -21,6 +21,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,5 +139,20 @@ class ConnectionOwnershipTest {
         scriptTakeover(null, 2100)
                 .addEvent(2000, new ConnectionEnded(A, StepScript.STORE, true, HOST, state, "commit", 9_000_000_000L))
                 .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldNotProveTheLossOfAStepThatWasClaimedAfterTheSessionHadExpired() {
+        StepScript script = scriptTakeover("PT2S", 300).sendNeighbor(-1, A, 0).partitionHost(A, SERVICES, -3100, -100);
+        script.addEvent(
+                        -3200,
+                        new WorkflowNamed(
+                                script.history
+                                        .plan
+                                        .getWorkflowOfStep(script.step)
+                                        .index(),
+                                A,
+                                0))
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 }

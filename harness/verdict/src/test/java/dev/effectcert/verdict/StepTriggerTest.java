@@ -254,4 +254,12 @@ class StepTriggerTest {
                 .extracting(Finding::reason)
                 .isEqualTo(isExcused ? List.of() : List.of(Reason.LOST_EFFECT));
     }
+
+    @Test
+    void shouldNotFailAHostThatCanHaveClaimedOnASignalBeforeItsPauseTookEffect() {
+        Manifest manifest = RepeatScripts.changeManifest(fields -> fields.put("claimsAhead", false));
+        runTwice(scriptWait(WaitKind.SIGNAL, manifest), DUE_MS + 3000, B, DUE_MS + 2100)
+                .injectFault(Fault.Kind.PAUSE, A, DUE_MS - 20, DUE_MS + 2990)
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
 }

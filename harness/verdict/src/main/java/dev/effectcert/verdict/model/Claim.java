@@ -10,7 +10,8 @@ import java.util.List;
  * @param earliestNs the executor cannot have had the step before this
  * @param dueNs when the step's signal, timer or tick was due, or minus infinity
  * @param dueBoundNs as {@code dueNs}, but minus infinity if the engine may claim ahead
- * @param isNamed whether the executor's links are known to have carried the workflow's id before the execution began
+ * @param namedNs the first message from about {@code earliestNs} on that named the workflow, and so can have been the
+ *     claim; the execution's start if its links show no ids
  * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
  *     id; otherwise infinity
  * @param dependencyNs when the executor itself first sent a step on which this one depends, or minus infinity
@@ -23,7 +24,7 @@ record Claim(
         long earliestNs,
         long dueNs,
         long dueBoundNs,
-        boolean isNamed,
+        long namedNs,
         long workflowLeaseNs,
         long dependencyNs,
         List<Fact> heldMessages,

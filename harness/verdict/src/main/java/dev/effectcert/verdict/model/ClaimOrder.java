@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.model;
 
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
@@ -58,6 +59,15 @@ record ClaimOrder(RunHistory history, PlannedWorkflow workflow, Premises premise
                         .mapToLong(TimeRange::minNs)
                         .reduce(namedNs, Math::min)
                 - premises.timeouts().getRecordDelayNs();
+    }
+
+    /** Returns the first message that can have been a claim from {@code earliestNs} on. Messages that never paused have no new record. */
+    long findClaimMessageNs(Sender executor, long earliestNs, long startNs) {
+        return history.claimBounds()
+                .streamArrivalsNs(workflow, executor)
+                .filter(new TimeRange(earliestNs - premises.timeouts().stallNs(), startNs)::containsTime)
+                .min()
+                .orElse(earliestNs);
     }
 
     /** A retry follows the execution that failed, unless its executor may be an earlier owner that was delayed. */

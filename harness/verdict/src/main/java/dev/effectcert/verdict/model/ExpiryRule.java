@@ -9,9 +9,13 @@ import java.util.stream.Stream;
 /** One hold kept the executor from renewing its lease or session for all of {@code timeoutNs}, or until its successor began. */
 record ExpiryRule(Rule rule, long timeoutNs) {
     Stream<Loss> streamLosses(Handover handover) {
-        return timeoutNs == TimeRange.INFINITY_NS
-                ? Stream.empty()
-                : Stream.concat(streamOwnExpiries(handover), streamEarlierExpiries(handover));
+        if (timeoutNs == TimeRange.INFINITY_NS) {
+            return Stream.empty();
+        }
+        // A claim after the hold was probably made on a new connection, whose session has not expired.
+        boolean needsLossInHold = handover.needsProof() && handover.model().losesClaimWithConnection();
+        return Stream.concat(streamOwnExpiries(handover), streamEarlierExpiries(handover))
+                .filter(loss -> !needsLossInHold || loss.timeNs() < loss.cause().getEndNs());
     }
 
     private Stream<Loss> streamOwnExpiries(Handover handover) {

@@ -82,9 +82,10 @@ final class FactSelector {
         return selected;
     }
 
-    /** An execution that began under its lease, after its host had reconnected, was not lost by the reset. */
+    /** An execution that began under its lease, after its host had reconnected, cannot have been lost by the reset. */
     private Fact classifyReset(Fact reset, Sender executor, Activity activity) {
         boolean isSurvived = reset.kind() == Kind.RESET
+                && !premises.needsProof()
                 && !premises.model().losesClaimWithConnection()
                 && activity.start().event() instanceof GateEntered
                 && history.connectionFacts().hasReconnected(executor, reset, activity.startNs());
@@ -215,7 +216,9 @@ final class FactSelector {
         Sender peer = Objects.requireNonNull(exit.sender());
         TimeRange downtime = history.clocks()
                 .convertRange(
-                        exit.period(), exit.agent(), history.incarnations().getAgent(executor));
+                        new TimeRange(exit.getStartNs() + exit.startUncertaintyNs(), exit.getEndNs()),
+                        exit.agent(),
+                        history.incarnations().getAgent(executor));
         return history.connectionFacts()
                 .findFailedRequest(executor, NodeId.ofHost(peer.host()), downtime)
                 .filter(_ -> history.claimBounds().findBoundNs(history.plan().getWorkflowOfStep(step.getStep()), peer)

@@ -124,7 +124,8 @@ record Handover(
     private boolean mayBeReconnecting(long releaseNs) {
         return owner.facts().stream()
                 .filter(cause -> cause.kind().getCategory() == Category.OUTAGE
-                        || cause.kind().getCategory() == Category.CONNECTION_END)
+                        || cause.kind().getCategory() == Category.CONNECTION_END
+                        || cause.kind() == Kind.SURVIVED_RESET)
                 .filter(cause -> claimNs <= cause.getStartNs()
                         && cause.getStartNs() <= releaseNs + timeouts().stallNs())
                 .anyMatch(cause ->

@@ -109,7 +109,9 @@ final class OwnershipBuilder {
                 earliestNs,
                 dueNs,
                 dueBoundNs,
-                namesWorkflows && namedNs <= startNs,
+                namesWorkflows && namedNs <= startNs
+                        ? claimOrder.findClaimMessageNs(executor, earliestNs, startNs)
+                        : startNs,
                 hasSentEveryDependency(executor) ? namedNs : TimeRange.INFINITY_NS,
                 dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,
                 hasRunBefore ? List.of() : heldMessages,

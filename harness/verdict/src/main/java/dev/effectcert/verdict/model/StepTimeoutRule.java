@@ -38,13 +38,17 @@ final class StepTimeoutRule {
     /** Time in the store's queue is no part of an execution, so only an engine that claims ahead can start long after its claim. */
     private static long findClaimNs(Handover handover) {
         Ownership owner = handover.owner();
-        boolean mayBeEarly = handover.premises().claimsAhead() && (owner.claim().isNamed() || !handover.needsProof());
-        if (mayBeEarly || !owner.activity().hasAttempts()) {
+        boolean claimsAhead = handover.premises().claimsAhead();
+        if (!owner.activity().hasAttempts() || (claimsAhead && !handover.needsProof())) {
             return handover.claimNs();
         }
         EngineTimeouts timeouts = handover.timeouts();
         if (handover.needsProof()) {
-            return owner.findPromptClaimNs(handover.claimNs(), timeouts.stallNs());
+            long promptNs = owner.findPromptClaimNs(handover.claimNs(), timeouts.stallNs());
+            return claimsAhead
+                    ? Math.max(
+                            handover.claimNs(), Math.min(promptNs, owner.claim().namedNs()))
+                    : promptNs;
         }
         // A late grant, or a body that has no gate, is not on record.
         return owner.claim().longPolls().isEmpty() && owner.activity().start().event() instanceof GateEntered

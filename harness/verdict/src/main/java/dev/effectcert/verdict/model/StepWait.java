@@ -27,6 +27,8 @@ final class StepWait {
 
     /** By how much an engine's clock is taken to run ahead of the agent's. */
     private final long marginNs;
+    /** A fault is recorded before it is applied, so a signal that follows that record can still have preceded it. */
+    private final long signalMarginNs;
 
     StepWait(RunHistory history, StepRecords step, Premises premises) {
         this.history = history;
@@ -35,6 +37,7 @@ final class StepWait {
         workflow = history.plan().getWorkflowOfStep(step.getStep());
         Duration skew = history.run().manifest().timings().clockSkewTolerance();
         boolean isSkewed = history.processFacts().streamClockSkews().findAny().isPresent();
+        signalMarginNs = premises.needsProof() ? 0 : premises.getRecordDelayNs();
         marginNs = premises.getRecordDelayNs() + (isSkewed && skew != null ? skew.toNanos() : 0);
     }
 
@@ -89,7 +92,8 @@ final class StepWait {
             return LongStream.empty();
         }
         return LongStream.concat(
-                streamFirstEvent(SignalSent.class).mapToLong(signal -> convertTime(signal.timeNs(), signal, agent)),
+                streamFirstEvent(SignalSent.class)
+                        .mapToLong(signal -> convertTime(signal.timeNs(), signal, agent) - signalMarginNs),
                 // An outbox can send the dependency after its timer began, but no timer begins before it is declared.
                 streamFirstEvent(TimerDeclared.class)
                         .flatMapToLong(timer -> LongStream.of(openingNs, convertTime(timer.timeNs(), timer, agent))
