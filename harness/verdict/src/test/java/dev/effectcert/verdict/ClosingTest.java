@@ -3,12 +3,15 @@ package dev.effectcert.verdict;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -140,6 +143,28 @@ class ClosingTest {
         }
 
         assertThat(main.judgeReasons()).isEmpty();
+    }
+
+    @Test
+    void shouldNotLetALaterClosingWorkflowHideOneThatNeverCompleted() {
+        addEvents(windowStartMs - 100, listClosingEvents().subList(0, 2));
+        PlannedWorkflow first = ((WorkflowDeclared) listClosingEvents().getFirst()).workflow();
+        addEvents(closingMs, CellScript.listClosingEvents(history.plan, createWorkflow(first.index())));
+
+        assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET));
+    }
+
+    /** One request waits for the whole window, so the hosts could have sent nothing in it. */
+    @Test
+    void knownIssueTimeInWhichAServiceHangsCountsAsQuiet() {
+        long windowNs = history.plan.getQuietWindow().toNanos();
+        addEvents(closingMs - 1, List.of(new ServiceDelayed(A, "poll", windowNs, windowNs)));
+        addEvents(closingMs, listClosingEvents());
+        Outcome outcome = history.judgeRun().outcome();
+
+        assertThatThrownBy(() -> assertThat(outcome).as("outcome after a hang").isNotEqualTo(Outcome.PASS))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("outcome after a hang");
     }
 
     private List<Event> listClosingEvents() {

@@ -12,6 +12,7 @@ import dev.effectcert.verdict.text.Messages;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Checks that a deployment completed a workflow after its quiet window, and then stayed quiet for {@code redeliveryHorizon}. An
@@ -20,7 +21,7 @@ import java.util.Optional;
 record Closing(RunHistory history, boolean isCell) {
     /** Returns the submission that ends the idle window of {@code agent}, unless the clocks have jumped. */
     Optional<Recorded<WorkflowSubmitted>> findSubmission(int agent) {
-        return hasJumped() ? Optional.empty() : findLastSubmission(agent);
+        return hasJumped() ? Optional.empty() : streamSubmissions(agent).reduce((_, later) -> later);
     }
 
     Optional<Finding> findViolation(Recorded<?> seal) {
@@ -34,23 +35,29 @@ record Closing(RunHistory history, boolean isCell) {
                             seal.id()))
                     : Optional.empty();
         }
-        Optional<Recorded<WorkflowCompleted>> completion = history.log().findCompletion(getWorkflow(submission));
-        if (completion.isEmpty()) {
+        // A restart of the window adds a workflow, and must not hide the loss of an earlier one.
+        Optional<Recorded<WorkflowSubmitted>> unfinished = streamSubmissions(agent)
+                .filter(submitted ->
+                        history.log().findCompletion(getWorkflow(submitted)).isEmpty())
+                .findFirst();
+        if (unfinished.isPresent()) {
             return Optional.of(Finding.createForRun(
                     Reason.NEVER_QUIET,
                     "Workflow %s followed the quiet window and did not complete, so the engine may have hung in that window."
-                            .formatted(submission.event().workflow()),
-                    submission.id()));
+                            .formatted(unfinished.get().event().workflow()),
+                    unfinished.get().id()));
         }
-        long silenceNs = seal.timeNs()
-                - Math.max(completion.get().timeNs(), history.streams().getLastClosingAttemptNs(agent));
+        Recorded<WorkflowCompleted> completion =
+                history.log().findCompletion(getWorkflow(submission)).orElseThrow();
+        long silenceNs =
+                seal.timeNs() - Math.max(completion.timeNs(), history.streams().getLastClosingAttemptNs(agent));
         return silenceNs < getHorizonNs()
                 ? Optional.of(new Finding(
                         Reason.QUIET_NOT_OBSERVED,
                         null,
                         "Agent %s was sealed only %s after its closing workflow."
                                 .formatted(agent, Messages.formatDuration(Math.max(0, silenceNs))),
-                        List.of(completion.get().id(), seal.id())))
+                        List.of(completion.id(), seal.id())))
                 : Optional.empty();
     }
 
@@ -75,13 +82,12 @@ record Closing(RunHistory history, boolean isCell) {
                                 workflow.isClosing() && history.run().getAgentOfGroup(workflow.group()) == agent);
     }
 
-    private Optional<Recorded<WorkflowSubmitted>> findLastSubmission(int agent) {
+    private Stream<Recorded<WorkflowSubmitted>> streamSubmissions(int agent) {
         // The first submission of each workflow counts, since a start that failed is repeated.
         return history.plan().getWorkflows().stream()
                 .filter(PlannedWorkflow::isClosing)
                 .flatMap(workflow -> history.log().findSubmission(workflow).stream())
-                .filter(submission -> submission.getAgent() == agent)
-                .reduce((_, later) -> later);
+                .filter(submission -> submission.getAgent() == agent);
     }
 
     private PlannedWorkflow getWorkflow(Recorded<WorkflowSubmitted> submission) {
