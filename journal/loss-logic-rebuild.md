@@ -65,4 +65,18 @@ On the default 10,000 seeds, 186 violations beside a fault pass, down from 203 a
 ## Cost
 
 A correct engine under `ownership: connection` whose sessions time out is `blocked` until it declares `sessionTimeout`. One whose store closes connections under no fault stays `blocked`.
-The loss logic did not become much shorter: the deleted guesses were mostly in the proxy.
+The module grew from 11,758 to 12,175 lines, since it has more and smaller files. The deleted guesses were mostly in the proxy.
+
+## Found after the first version
+
+| Found by | Error | Fix |
+|---|---|---|
+| A variant with a timer | A host that was paused before its step was due passed, if the successor began a lease after the due time. Version 0.4.0 had that rule too | A paused host claims a step that falls due only through a long poll |
+| DBOS's traffic | Its proven claim request is also sent in recovery, after another request has claimed. No run failed by it | A held claim counts only if it was released after the step was finished |
+| A second reader | That first fix failed a host that claimed on a signal between a pause's record and its effect | Under doubt, a signal is due a stall threshold earlier |
+| | A reconnection turned a reset into a fact that gave the owner no time to reconnect | Only the search for doubts reclassifies the reset |
+| | With `claimsAhead: true`, any earlier message proved a claim. The port had dropped a bound | Restored |
+| | An expired session excused a step that was claimed after the hold | That is only a doubt |
+| | A close in the margin before a peer's exit proved a loss | The margin is excluded |
+
+The comparison above predates these fixes.

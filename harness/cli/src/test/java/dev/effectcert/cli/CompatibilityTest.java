@@ -27,12 +27,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xml.sax.InputSource;
 
 /** Each fixture is the signed output of a real run, named after the harness version that wrote it and its outcome. */
 class CompatibilityTest {
@@ -62,6 +64,21 @@ class CompatibilityTest {
         assertThat(fixture)
                 .hasFileName(stored.harnessVersion() + "-" + stored.outcome().getCode() + ".tar.gz");
         assertThat(result.judgedVerdict() != null).isEqualTo(stored.rulesVersion() == Verdict.RULES_VERSION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pass", "fail"})
+    void shouldHaveFixtureOfCurrentVersionAndRules(String outcome) throws Exception {
+        String version = XPathFactory.newDefaultInstance()
+                .newXPath()
+                .evaluate("/*/*[local-name()='version']", new InputSource("../../pom.xml"));
+        Path fixture = FIXTURE_DIRECTORY.resolve(version + "-" + outcome + ".tar.gz");
+
+        assertThat(fixture).as("run scripts/record-fixture").exists();
+        assertThat(Verdict.decodeJson(Files.readAllBytes(extractFixture(fixture).resolve("verdict.json")))
+                        .rulesVersion())
+                .as("run scripts/record-fixture, after raising the version if %s is released", version)
+                .isEqualTo(Verdict.RULES_VERSION);
     }
 
     @ParameterizedTest
