@@ -16,14 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MemberFaultsTest {
-    private static final String MANIFEST = """
-            name: example
-            guarantee: effectively-once
-            timings: {takeoverTimeout: 2s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 5s}
-            host: {command: [host]}
-            services:
-              - {name: store, command: [store], %s claimLink: true}
-            """;
     private static final List<Point> POINTS = List.of(
             Point.SUBMISSION,
             new Point(Point.Kind.REPLY, 0, "claim ?", Point.Filter.NAMES_WORKFLOW),
@@ -49,8 +41,15 @@ class MemberFaultsTest {
     }
 
     private Set<ActionKind> listActions(String serviceFields) throws IOException {
-        Manifest manifest =
-                Manifests.load(Files.writeString(directory.resolve("engine.yaml"), MANIFEST.formatted(serviceFields)));
+        String yaml = """
+                name: example
+                guarantee: effectively-once
+                timings: {takeoverTimeout: 2s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 5s}
+                host: {command: [host]}
+                services:
+                  - {name: store, command: [store], %s claimLink: true}
+                """.formatted(serviceFields);
+        Manifest manifest = Manifests.load(Files.writeString(directory.resolve("engine.yaml"), yaml));
         Trace trace = new Trace(Enumerator.listBases(manifest, 1).getFirst(), POINTS, true, false);
         Set<ActionKind> actions = EnumSet.noneOf(ActionKind.class);
         Stream.of(
