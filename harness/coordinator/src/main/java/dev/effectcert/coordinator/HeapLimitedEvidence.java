@@ -6,6 +6,7 @@ import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.plan.Plan;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -53,6 +54,11 @@ record HeapLimitedEvidence(EvidenceSource source) implements EvidenceSource {
     @Override
     public String getDigest() {
         return source.getDigest();
+    }
+
+    @Override
+    public List<HeapLimitedEvidence> listTasks() {
+        return source.listTasks().stream().map(HeapLimitedEvidence::new).toList();
     }
 
     @Override

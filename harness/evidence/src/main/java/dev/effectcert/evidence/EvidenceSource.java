@@ -1,11 +1,12 @@
 package dev.effectcert.evidence;
 
 import dev.effectcert.plan.Plan;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The sealed evidence of one run. Streams may be read concurrently, and more than once. */
+/** The sealed evidence of one task, or of a run, whose streams are those of its tasks. Streams may be read concurrently, and more than once. */
 public interface EvidenceSource {
     /** Ends the defect of a stream that was fenced and recovered, and that is intact up to its seal. */
     String UNCLOSED_STREAM_DEFECT = " was not closed by its writer";
@@ -17,6 +18,11 @@ public interface EvidenceSource {
 
     /** Returns a digest of the run description, of the stored schedule and of every stream's seal, which commits to every record. */
     String getDigest();
+
+    /** Lists the tasks in the order of their numbers. A task, and a run of an earlier release, lists itself. */
+    default List<? extends EvidenceSource> listTasks() {
+        return List.of(this);
+    }
 
     /**
      * Passes each intact record of {@code stream} to {@code consumer}, in stream order.

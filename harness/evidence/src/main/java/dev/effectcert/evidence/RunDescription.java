@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param runId letters, digits and hyphens
  * @param laneCount the number of independent writers in each gateway; each has one stream on every shard
  * @param replay the only experiment of a run that has one cell and no main deployment
- * @param cellAgentCount how many of the agents, the last ones, hold only cells; null for none
+ * @param cellAgentCount only in data of earlier releases: how many of the agents, the last ones, held only cells
+ * @param task null unless this describes one task of a run
  */
 public record RunDescription(
         String runId,
@@ -33,7 +34,11 @@ public record RunDescription(
         int laneCount,
         int shardCount,
         @Nullable Experiment replay,
-        @Nullable Integer cellAgentCount) {
+        @Nullable Integer cellAgentCount,
+        @Nullable Task task) {
+
+    /** One deployment with its own streams, quiet window and seal: the main deployment, or the cell with its {@code number}. */
+    public record Task(int number, boolean hasMainDeployment) {}
 
     /** Describes a whole run, in which every agent has hosts of the main deployment. */
     public RunDescription(
@@ -57,6 +62,7 @@ public record RunDescription(
                 laneCount,
                 shardCount,
                 null,
+                null,
                 null);
     }
 
@@ -72,7 +78,8 @@ public record RunDescription(
                 laneCount,
                 shardCount,
                 experiment,
-                cellAgentCount);
+                cellAgentCount,
+                task);
     }
 
     public RunDescription withCellAgents(int count) {
@@ -87,7 +94,44 @@ public record RunDescription(
                 laneCount,
                 shardCount,
                 replay,
-                count > 0 ? count : null);
+                count > 0 ? count : null,
+                task);
+    }
+
+    /** Describes a task of this run. It is recorded like a run of its own, whose agents are the task's members. */
+    public RunDescription describeTask(int number, int memberCount, boolean hasMainDeployment) {
+        return new RunDescription(
+                formatTaskRunId(runId, number),
+                harnessVersion,
+                buildDigest,
+                seed,
+                manifest,
+                profile,
+                memberCount,
+                hasMainDeployment ? laneCount : 1,
+                shardCount,
+                replay,
+                null,
+                new Task(number, hasMainDeployment));
+    }
+
+    /** Returns the id under which the witness stores the streams of a task. */
+    public static String formatTaskRunId(String runId, int taskNumber) {
+        return runId + "-t" + taskNumber;
+    }
+
+    /** Returns the name of a task's directory within {@code evidence/} and {@code logs/}. */
+    public static String formatTaskDirectory(int taskNumber) {
+        return "task-" + taskNumber;
+    }
+
+    public @Nullable Integer findTaskNumber() {
+        return task == null ? null : task.number();
+    }
+
+    /** Returns false for a replay, and for a task of cells. */
+    public boolean hasMainDeployment() {
+        return task == null ? replay == null : task.hasMainDeployment();
     }
 
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */

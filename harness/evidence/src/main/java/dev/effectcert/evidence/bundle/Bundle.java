@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,9 +25,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** The evidence of a sealed run in a directory. Only verified records are read. Thread-safe. */
+/** The evidence of a run or of one task in a directory. A run's streams are read through {@link #listTasks}, and only verified records are. Thread-safe. */
 public final class Bundle implements EvidenceSource {
     public static final String INDEX_FILE = BundleIndex.INDEX_FILE;
 
@@ -34,15 +34,22 @@ public final class Bundle implements EvidenceSource {
     private final BundleIndex index;
     private final RunDescription run;
     private final Map<StreamId, StreamFile> verifiedFiles = new ConcurrentHashMap<>();
-    // Null in format 1.
-    private final byte @Nullable [] scheduleJson;
-    private @Nullable Plan plan;
+    private final StoredSchedule schedule;
+    private final List<Bundle> tasks;
 
-    Bundle(Path directory, BundleIndex index, RunDescription run, byte @Nullable [] scheduleJson) {
+    Bundle(Path directory, BundleIndex index, RunDescription run, StoredSchedule schedule) {
         this.directory = directory;
         this.index = index;
         this.run = run;
-        this.scheduleJson = scheduleJson;
+        this.schedule = schedule;
+        tasks = Stream.ofNullable(index.tasks())
+                .flatMap(List::stream)
+                .map(task -> new Bundle(
+                        directory.resolve(RunDescription.formatTaskDirectory(task.number())),
+                        index.selectTask(task),
+                        run.describeTask(task.number(), task.agentCount(), task.hasMainDeployment()),
+                        schedule))
+                .toList();
     }
 
     /**
@@ -56,21 +63,19 @@ public final class Bundle implements EvidenceSource {
         String scheduleDigest = index.scheduleDigest();
         RunDescription run = Json.MAPPER.readValue(runJson, RunDescription.class);
         index.checkFormatVersion(run.harnessVersion());
-        return new Bundle(
-                directory,
-                index,
-                run,
-                scheduleDigest == null ? null : readVerifiedFile(directory, BundleIndex.SCHEDULE_FILE, scheduleDigest));
+        byte[] scheduleJson =
+                scheduleDigest == null ? null : readVerifiedFile(directory, BundleIndex.SCHEDULE_FILE, scheduleDigest);
+        return new Bundle(directory, index, run, new StoredSchedule(run, scheduleJson));
     }
 
     @Override
-    public synchronized Plan getPlan() {
-        if (plan == null) {
-            plan = scheduleJson == null
-                    ? Plan.createEmpty(run.seed(), run.profile(), run.manifest())
-                    : Plan.decodeSchedule(scheduleJson, run.profile(), run.manifest());
-        }
-        return plan;
+    public List<Bundle> listTasks() {
+        return index.tasks() == null ? List.of(this) : tasks;
+    }
+
+    @Override
+    public Plan getPlan() {
+        return schedule.getPlan();
     }
 
     @Override
@@ -101,7 +106,7 @@ public final class Bundle implements EvidenceSource {
 
     /** Returns false for format 1, whose plan is empty. */
     public boolean hasStoredSchedule() {
-        return scheduleJson != null;
+        return schedule.isPresent();
     }
 
     /** Lists the seals of the streams that their writers closed and that were exported in full. Reads no stream. */
@@ -122,7 +127,8 @@ public final class Bundle implements EvidenceSource {
 
     /** Checks the hash chains now instead of on the first read. Each read still returns its stream's defect. */
     public void hashStreams() {
-        run.listStreams().parallelStream().forEach(this::getFile);
+        listTasks().parallelStream()
+                .forEach(task -> task.listOwnStreams().parallelStream().forEach(task::getFile));
     }
 
     /**
@@ -130,14 +136,27 @@ public final class Bundle implements EvidenceSource {
      * when it was exported is no alteration.
      */
     public List<String> findAlterations() throws IOException {
-        List<String> alterations = run.listStreams().parallelStream()
+        hashStreams();
+        List<String> alterations = listOwnStreams().stream()
                 .flatMap(stream -> getFile(stream).alteration().stream())
                 .collect(Collectors.toCollection(ArrayList::new));
-        Set<String> expectedNames = new HashSet<>(List.of(BundleIndex.INDEX_FILE, BundleIndex.RUN_FILE));
-        if (scheduleJson != null) {
-            expectedNames.add(BundleIndex.SCHEDULE_FILE);
+        Set<String> expectedNames = new HashSet<>();
+        if (run.task() == null) {
+            expectedNames.addAll(List.of(BundleIndex.INDEX_FILE, BundleIndex.RUN_FILE));
+            if (schedule.isPresent()) {
+                expectedNames.add(BundleIndex.SCHEDULE_FILE);
+            }
         }
-        run.listStreams().forEach(stream -> expectedNames.add(BundleIndex.getFileName(stream)));
+        listOwnStreams().forEach(stream -> expectedNames.add(BundleIndex.getFileName(stream)));
+        for (Bundle task : tasks) {
+            String name = directory.relativize(task.directory).toString();
+            expectedNames.add(name);
+            if (Files.isDirectory(task.directory)) {
+                task.findAlterations().forEach(alteration -> alterations.add(name + "/" + alteration));
+            } else {
+                alterations.add(name + " is missing");
+            }
+        }
         try (Stream<Path> files = Files.list(directory)) {
             files.map(file -> directory.relativize(file).toString())
                     .filter(name -> !expectedNames.contains(name))
@@ -147,7 +166,28 @@ public final class Bundle implements EvidenceSource {
         return List.copyOf(alterations);
     }
 
+    /** Returns whether each stream of this task has a seal, and was exported up to it. Reads no stream. */
+    public boolean isExportedInFull() {
+        return run.listStreams().stream()
+                .allMatch(stream -> index.findSeal(stream)
+                        .filter(index.exported()::contains)
+                        .isPresent());
+    }
+
+    BundleIndex.TaskEntry describeTask() {
+        RunDescription.Task task = Objects.requireNonNull(run.task());
+        return new BundleIndex.TaskEntry(
+                task.number(), run.agentCount(), task.hasMainDeployment(), index.seals(), index.exported());
+    }
+
+    private List<StreamId> listOwnStreams() {
+        return index.tasks() == null ? run.listStreams() : List.of();
+    }
+
     private StreamFile getFile(StreamId stream) {
+        if (index.tasks() != null) {
+            throw new IllegalStateException("the streams of run " + run.runId() + " are read through listTasks()");
+        }
         // Not computeIfAbsent: a fork-join thread that waits for its subtasks may run another call of this method.
         StreamFile file = verifiedFiles.get(stream);
         if (file == null) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param scheduleDigest null in format 1, which stored no schedule
  * @param seals the seals from the registry; a stream that could be neither closed nor recovered has none
  * @param exported the end of each stream file, which precedes the seal if the witness could not supply all batches
+ * @param tasks null before format 5; otherwise they have all the streams
  */
 record BundleIndex(
         int formatVersion,
@@ -28,7 +29,12 @@ record BundleIndex(
         String runDigest,
         @Nullable String scheduleDigest,
         List<StreamSeal> seals,
-        List<StreamSeal> exported) {
+        List<StreamSeal> exported,
+        @Nullable List<TaskEntry> tasks) {
+
+    record TaskEntry(
+            int number, int agentCount, boolean hasMainDeployment, List<StreamSeal> seals, List<StreamSeal> exported) {}
+
     static final int FORMAT_VERSION = 5;
     static final int RECORD_VERSION = 2;
     static final String SCHEDULE_FILE = "schedule.json";
@@ -58,17 +64,21 @@ record BundleIndex(
             }
             BundleIndex index = Json.MAPPER.readValue(json, BundleIndex.class);
             if (!Arrays.equals(json, Json.encode(index))
-                    || !Stream.of("runDigest", "seals", "exported").allMatch(tree::has)
+                    || !tree.has("runDigest")
                     || (index.scheduleDigest == null) != (version == 1)
                     || !Objects.equals(index.recordVersion, version < 3 ? null : RECORD_VERSION)
-                    || !isComplete(tree.path("seals"))
-                    || !isComplete(tree.path("exported"))) {
+                    || !hasCompleteSeals(tree)
+                    || !tree.path("tasks").valueStream().allMatch(BundleIndex::hasCompleteSeals)) {
                 throw new InvalidBundleException(INDEX_FILE + " was altered: it is not in canonical form");
             }
             return index;
         } catch (JacksonException e) {
             throw new InvalidBundleException(INDEX_FILE + " was altered: " + e.getOriginalMessage(), e);
         }
+    }
+
+    private static boolean hasCompleteSeals(JsonNode node) {
+        return Stream.of("seals", "exported").allMatch(field -> node.has(field) && isComplete(node.path(field)));
     }
 
     private static boolean isComplete(JsonNode seals) {
@@ -81,6 +91,11 @@ record BundleIndex(
             throw new InvalidBundleException("%s was altered: harness %s did not write formatVersion %s"
                     .formatted(INDEX_FILE, harnessVersion, formatVersion));
         }
+    }
+
+    BundleIndex selectTask(TaskEntry task) {
+        return new BundleIndex(
+                formatVersion, recordVersion, runDigest, scheduleDigest, task.seals(), task.exported(), null);
     }
 
     Optional<StreamSeal> findSeal(StreamId stream) {

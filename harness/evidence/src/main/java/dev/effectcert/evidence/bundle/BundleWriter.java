@@ -19,6 +19,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a bundle durably, its streams in parallel. The index is written last, so a partial bundle does not open. Each
@@ -50,13 +53,20 @@ public final class BundleWriter {
     private final Path directory;
     private final RunDescription run;
     private final byte[] scheduleJson;
+    private final StoredSchedule schedule;
     private final Map<StreamId, HashChain> writtenChains = new ConcurrentHashMap<>();
 
     /** {@code scheduleJson} is the encoded schedule that the run executes. */
     public BundleWriter(Path directory, RunDescription run, byte[] scheduleJson) {
+        this(directory, run.redactEnvironment(), scheduleJson, null);
+    }
+
+    private BundleWriter(
+            Path directory, RunDescription redactedRun, byte[] scheduleJson, @Nullable StoredSchedule sharedSchedule) {
         this.directory = directory;
-        this.run = run.redactEnvironment();
+        run = redactedRun;
         this.scheduleJson = scheduleJson;
+        schedule = sharedSchedule != null ? sharedSchedule : new StoredSchedule(run, scheduleJson);
     }
 
     /** Only for copying sealed streams: the bundle's schedule is empty, so it cannot be judged. */
@@ -81,6 +91,27 @@ public final class BundleWriter {
         });
     }
 
+    /** Returns a writer for the streams of one task. It writes no index: that of the run lists the task. */
+    public BundleWriter createTaskWriter(int number, int memberCount, boolean hasMainDeployment) {
+        return new BundleWriter(
+                directory.resolve(RunDescription.formatTaskDirectory(number)),
+                run.describeTask(number, memberCount, hasMainDeployment),
+                scheduleJson,
+                schedule);
+    }
+
+    /** Completes the bundle of a run, given the results of the writers of all its tasks. */
+    public Bundle writeTasks(Collection<Bundle> tasks) throws IOException {
+        Files.createDirectories(directory);
+        return writeIndex(createIndex(
+                List.of(),
+                List.of(),
+                tasks.stream()
+                        .map(Bundle::describeTask)
+                        .sorted(Comparator.comparingInt(BundleIndex.TaskEntry::number))
+                        .toList()));
+    }
+
     public RunDescription getRun() {
         return run;
     }
@@ -88,7 +119,7 @@ public final class BundleWriter {
     /** Writes what the streams hold so far, and no index. The result reports every stream as having no seal. */
     public Bundle writeUnsealed(StreamSupplier supplier) throws IOException {
         return new Bundle(
-                directory, createIndex(List.of(), writeStreams(supplier, _ -> ALL_BATCHES)), run, scheduleJson);
+                directory, createIndex(List.of(), writeStreams(supplier, _ -> ALL_BATCHES), null), run, schedule);
     }
 
     /**
@@ -108,7 +139,12 @@ public final class BundleWriter {
                 syncPath(directory.resolve(BundleIndex.getFileName(stream)));
             }
         }
-        return writeIndex(createIndex(orderedSeals, exported));
+        BundleIndex index = createIndex(orderedSeals, exported, null);
+        if (run.task() == null) {
+            return writeIndex(index);
+        }
+        syncPath(directory);
+        return new Bundle(directory, index, run, schedule);
     }
 
     /** Writes a bundle without a witness, and seals each stream where {@code supplier} ends it. */
@@ -116,14 +152,16 @@ public final class BundleWriter {
         return writeSealed(writeStreams(supplier, _ -> ALL_BATCHES), supplier);
     }
 
-    private BundleIndex createIndex(List<StreamSeal> seals, List<StreamSeal> exported) {
+    private BundleIndex createIndex(
+            List<StreamSeal> seals, List<StreamSeal> exported, @Nullable List<BundleIndex.TaskEntry> tasks) {
         return new BundleIndex(
                 BundleIndex.selectFormatVersion(run.harnessVersion()),
                 BundleIndex.RECORD_VERSION,
                 Sha256.digestBytes(Json.encode(run)),
                 Sha256.digestBytes(scheduleJson),
                 seals,
-                exported);
+                exported,
+                tasks);
     }
 
     private Bundle writeIndex(BundleIndex index) throws IOException {
