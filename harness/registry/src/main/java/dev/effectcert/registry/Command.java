@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.AcquireEpoch.class, name = "acquire-epoch"),
     @JsonSubTypes.Type(value = Command.RenewEpoch.class, name = "renew-epoch"),
     @JsonSubTypes.Type(value = Command.PutEntry.class, name = "put-entry"),
+    @JsonSubTypes.Type(value = Command.DeleteEntries.class, name = "delete-entries"),
     @JsonSubTypes.Type(value = Command.GetEntry.class, name = "get-entry"),
     @JsonSubTypes.Type(value = Command.ListEntries.class, name = "list-entries")
 })
@@ -40,8 +41,13 @@ sealed interface Command {
 
     record RenewEpoch(long epoch) implements Command {}
 
+    /** Changes entries, if {@link #epoch} is the current one. */
+    sealed interface Write extends Command {
+        long epoch();
+    }
+
     /** Stores {@code entry} if its version follows the stored one and {@code requiredKey}, when given, exists. */
-    record PutEntry(long epoch, Entry entry, @Nullable String requiredKey) implements Command {
+    record PutEntry(long epoch, Entry entry, @Nullable String requiredKey) implements Write {
         public PutEntry {
             checkLimit("key length", entry.key().length(), MAX_KEY_LENGTH);
             checkLimit("writeId length", entry.writeId().length(), MAX_KEY_LENGTH);
@@ -49,6 +55,13 @@ sealed interface Command {
                     "encoded byte count of " + entry.key(),
                     Json.encode(Objects.requireNonNull(entry.value(), "value")).length,
                     MAX_VALUE_BYTES);
+        }
+    }
+
+    /** Deletes the entries whose keys extend {@code prefix}. */
+    record DeleteEntries(long epoch, String prefix) implements Write {
+        public DeleteEntries {
+            checkLimit("prefix length", prefix.length(), MAX_KEY_LENGTH);
         }
     }
 

@@ -118,7 +118,7 @@ final class CommandSender implements AutoCloseable {
             unreachableIndexes.addAll(firstRoute.unreachableIndexes());
             followerIndexes.add(firstRoute.memberIndex());
             for (int index = firstRoute.memberIndex(); getRemainingNs() > 0; index = (index + 1) % members.size()) {
-                if (mayBeRestored && command instanceof Command.PutEntry) {
+                if (mayBeRestored && command instanceof Command.Write) {
                     var _ = new Call(new Command.GetLease(), startNs).awaitReply();
                     if (getRemainingNs() <= 0) {
                         break;
@@ -152,7 +152,7 @@ final class CommandSender implements AutoCloseable {
         private void checkEpoch() {
             long epoch = rolledBackEpoch;
             if (epoch != NO_EPOCH
-                    && ((command instanceof Command.PutEntry put && put.epoch() == epoch)
+                    && ((command instanceof Command.Write write && write.epoch() == epoch)
                             || (command instanceof Command.RenewEpoch renewal && renewal.epoch() == epoch))) {
                 throw new RegistryUnavailableException(
                         "outcome unknown: the registry was rolled back during epoch " + epoch);

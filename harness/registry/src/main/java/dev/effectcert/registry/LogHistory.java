@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * because members that were restored from a backup use its later terms again. Part of the storage format.
  *
  * @param commitIndex a lower bound, except that it covers every entry of version 0.3.0 or earlier
- * @param lastWriteIndex an upper bound on the index of the last {@link Command.PutEntry}
+ * @param lastWriteIndex an upper bound on the index of the last {@link Command.Write}
  * @param firstMarkedIndex the first entry that is known to have {@code HAS_COMMIT_INDEX}, or null
  */
 record LogHistory(
@@ -74,7 +74,7 @@ record LogHistory(
                         entry.getTerm(),
                         entry.getIndex(),
                         leaderId,
-                        RegistryStateMachine.decodeCommand(entry) instanceof Command.PutEntry)
+                        RegistryStateMachine.decodeCommand(entry) instanceof Command.Write)
                 .withCommitIndex(committedIndex);
         return firstMarkedIndex != null || (call.getCallId() & HAS_COMMIT_INDEX) == 0
                 ? history

@@ -110,6 +110,11 @@ public final class RegistryClient implements AutoCloseable {
         return toDocument(entry);
     }
 
+    /** Deletes the documents whose keys extend {@code keyPrefix}. A delayed write can create one again, so never reuse such a key. */
+    public void deleteDocuments(long epoch, String keyPrefix) {
+        sender.sendCommand(new Command.DeleteEntries(epoch, DOCUMENT_PREFIX + keyPrefix));
+    }
+
     public Optional<Document> getDocument(String key) {
         return getEntry(DOCUMENT_PREFIX + key).map(RegistryClient::toDocument);
     }

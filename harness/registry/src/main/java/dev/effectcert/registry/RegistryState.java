@@ -55,6 +55,7 @@ final class RegistryState implements AutoCloseable {
             case Command.AcquireEpoch acquire -> acquireEpoch(acquire);
             case Command.RenewEpoch renew -> renewEpoch(renew.epoch());
             case Command.PutEntry put -> putEntry(put);
+            case Command.DeleteEntries delete -> deleteEntries(delete);
             case Command.GetEntry get ->
                 createReply(getEntry(get.key()).stream().toList());
             case Command.ListEntries list -> listEntries(list);
@@ -130,6 +131,22 @@ final class RegistryState implements AutoCloseable {
                     "%s has version %s, expected %s".formatted(entry.key(), stored.version(), entry.version() - 1);
             return createRefusal(Reason.CONFLICT, message, stored.version() == entry.version());
         }
+        return createReply(List.of());
+    }
+
+    private Reply deleteEntries(Command.DeleteEntries command) {
+        if (!isCurrentEpoch(command.epoch())) {
+            return refuseEpoch(command.epoch(), false);
+        }
+        Node floor = readFloorNode(command.prefix());
+        String nextKey = floor.nextKey();
+        while (nextKey != null && nextKey.startsWith(command.prefix())) {
+            String deletedKey = nextKey;
+            nextKey = readFloorNode(deletedKey).nextKey();
+            nodes.remove(deletedKey);
+            entryCount--;
+        }
+        writeNode(new Node(floor.entry(), nextKey));
         return createReply(List.of());
     }
 

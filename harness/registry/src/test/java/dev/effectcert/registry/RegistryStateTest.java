@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +59,27 @@ class RegistryStateTest {
                     .isNotNull());
             assertThatThrownBy(() -> state.writeSnapshot(new DataOutputStream(OutputStream.nullOutputStream())))
                     .hasMessageContaining("scratch file");
+        }
+    }
+
+    @Test
+    void shouldDeleteOnlyTheEntriesUnderAPrefixAndOnlyInTheCurrentEpoch(@TempDir Path directory) throws IOException {
+        try (RegistryState state = new RegistryState(directory.resolve("first"));
+                RegistryState copy = new RegistryState(directory.resolve("second"))) {
+            state.applyCommand(new Command.AcquireEpoch(new CoordinatorLease(0, "", 0), "holder", "client"));
+            List.of("a", "b/1", "b/2", "b0", "c/1")
+                    .forEach(key -> state.applyCommand(new Command.PutEntry(1, new Entry(key, 1, "write", ""), null)));
+
+            assertThat(state.applyCommand(new Command.DeleteEntries(2, "c/")).refusal())
+                    .isNotNull();
+            state.applyCommand(new Command.DeleteEntries(1, "b/"));
+            ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+            state.writeSnapshot(new DataOutputStream(snapshot));
+            copy.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+
+            assertThat(copy.applyCommand(new Command.ListEntries("", "")).entries())
+                    .extracting(Entry::key)
+                    .containsExactly("a", "b0", "c/1");
         }
     }
 
