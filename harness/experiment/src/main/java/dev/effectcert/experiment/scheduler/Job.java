@@ -1,16 +1,73 @@
 package dev.effectcert.experiment.scheduler;
 
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.SurvivedFaults;
 
-/** The work of one cell: to run {@code experiment} once, or to trace it. */
-public record Job(Experiment experiment, boolean traced) {
+/**
+ * The work of one cell: to run {@code experiment}, or to trace it.
+ *
+ * @param required whether a pass needs it to land
+ */
+public record Job(Experiment experiment, boolean traced, boolean required) {
+    public static final String ORDINARY_CELL_KIND = ClockMode.REAL.name();
+
+    private static final int TRACE_PRIORITY = 1;
+    private static final int SPECIAL_CELL_PRIORITY = 2;
+    private static final int MAX_LENGTH = 16;
+    private static final int STEPS_PER_LEASE = 50;
+
+    public Job(Experiment experiment, boolean traced) {
+        this(experiment, traced, false);
+    }
+
     /** A later job on its cell could restart its hosts, and it would then have to run again. */
-    boolean runsLast() {
+    public boolean runsLast() {
         return !traced && SurvivedFaults.runsLast(experiment);
     }
 
     boolean needsClockCell() {
         return experiment.findClockAction().isPresent();
+    }
+
+    public String getCellKind() {
+        return experiment
+                .findClockAction()
+                .map(ActionKind::getClockMode)
+                .orElse(ClockMode.REAL)
+                .name();
+    }
+
+    /**
+     * Returns a positive rank, of which lower ones start first. Traces lead, since experiments follow from them, and then the jobs
+     * that share a few special cells. Long jobs precede short ones, so that none runs alone at the end.
+     */
+    public int computePriority() {
+        if (traced) {
+            return TRACE_PRIORITY;
+        }
+        if (!getCellKind().equals(ORDINARY_CELL_KIND)) {
+            return SPECIAL_CELL_PRIORITY;
+        }
+        return (runsLast() ? 3 : 2) * MAX_LENGTH - Math.min(estimateLength(), MAX_LENGTH - 1);
+    }
+
+    /** Returns about how many leases the experiment lasts. */
+    private int estimateLength() {
+        return experiment.injections().stream().mapToInt(Job::estimateLength).sum()
+                + experiment.workflow().stepCount() / STEPS_PER_LEASE
+                + (experiment.workflow().waitKind() == null ? 0 : 1)
+                + (experiment.precondition() == Precondition.SETTLED_STEP ? 1 : 0);
+    }
+
+    private static int estimateLength(Injection injection) {
+        return switch (injection.release()) {
+            case AT_ONCE -> 0;
+            case RECOVERY_DEADLINE, LAST_RETRY -> 6;
+            default -> injection.release().awaitsEvent() ? 2 : 1;
+        };
     }
 }

@@ -1,9 +1,15 @@
 package dev.effectcert.agent.api.task;
 
 /**
- * What an agent offers. An agent that is about to leave offers no slot, so that its tasks seal first.
+ * What an agent offers at this moment. An agent that is about to leave offers no slot, so that its tasks seal first.
  *
  * @param slotCount how many cells can work at once
- * @param maxTaskCount how many deployments fit, those in their quiet window included
+ * @param maxTaskCount how many cells fit, those in their quiet window included
+ * @param maxHostCount how many hosts all its main tasks may have
  */
-public record AgentCapacity(int slotCount, int maxTaskCount) {}
+public record AgentCapacity(int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount) {
+    /** Creates the capacity of an agent that takes one main task, of any size. */
+    public AgentCapacity(int slotCount, int maxTaskCount) {
+        this(slotCount, maxTaskCount, Integer.MAX_VALUE, 1);
+    }
+}

@@ -1,6 +1,9 @@
 package dev.effectcert.agent.api.task;
 
+import dev.effectcert.agent.api.Progress;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one member of a task.
@@ -8,8 +11,30 @@ import java.util.List;
  * @param phaseCount the finished phases of main work
  * @param activityCount grows with all work, and with everything that restarts the quiet window
  * @param reports one for each item that has ended, in the order of the items
+ * @param failure present exactly in {@link Stage#FAILED}
  */
-public record TaskStatus(TaskId id, Stage stage, int phaseCount, long activityCount, List<WorkReport> reports) {
+public record TaskStatus(
+        TaskId id,
+        Stage stage,
+        int phaseCount,
+        long activityCount,
+        List<WorkReport> reports,
+        Progress.Counts counts,
+        Duration quietAccrued,
+        Progress.@Nullable Failure failure) {
+    /** Creates a status with nothing to display. */
+    public TaskStatus(TaskId id, Stage stage, int phaseCount, long activityCount, List<WorkReport> reports) {
+        this(
+                id,
+                stage,
+                phaseCount,
+                activityCount,
+                reports,
+                new Progress.Counts(0, 0, 0, 0, 0),
+                Duration.ZERO,
+                stage == Stage.FAILED ? new Progress.Failure(Progress.Failure.Kind.HARNESS, "the task failed") : null);
+    }
+
     public enum Stage {
         ACTIVE,
         /** A whole quiet window has accrued. */
@@ -17,7 +42,7 @@ public record TaskStatus(TaskId id, Stage stage, int phaseCount, long activityCo
         /** The gateway holds all requests until the seal is committed or aborted. */
         PREPARED,
         SEALED,
-        /** The harness has failed on this agent. */
+        /** The harness has failed on this agent, or the engine did not start or exceeded a limit. */
         FAILED
     }
 }

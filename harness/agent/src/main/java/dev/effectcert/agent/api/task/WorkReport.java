@@ -8,5 +8,14 @@ import java.util.List;
  * @param needsRetry whether the item must run again, as after noise, without waiting for the task's seal
  * @param endsTask whether the deployment is unfit for further items
  * @param followUps the items that follow from a trace
+ * @param abandonsCells whether the engine has lost so many cells that its run should get no further one
  */
-public record WorkReport(boolean needsRetry, boolean endsTask, List<WorkItem> followUps) {}
+public record WorkReport(boolean needsRetry, boolean endsTask, List<WorkItem> followUps, boolean abandonsCells) {
+    public WorkReport(boolean needsRetry, boolean endsTask, List<WorkItem> followUps) {
+        this(needsRetry, endsTask, followUps, false);
+    }
+
+    public WorkReport withoutFollowUps() {
+        return new WorkReport(needsRetry, endsTask, List.of(), abandonsCells);
+    }
+}

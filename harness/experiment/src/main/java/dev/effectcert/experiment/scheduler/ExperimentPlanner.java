@@ -1,0 +1,99 @@
+package dev.effectcert.experiment.scheduler;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.experiment.Enumerator;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.experiment.Trace;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Says which jobs a run has. Every method is a pure function. */
+public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
+    // A record must fit a batch of the witness.
+    private static final int EXPERIMENTS_PER_RECORD = 32;
+
+    /** Lists the traces, and the experiments that need none. */
+    public List<Job> listInitialJobs() {
+        if (run.replay() != null) {
+            return List.of(new Job(run.replay(), /* traced= */ false, /* required= */ true));
+        }
+        boolean hasExperiments = run.profile().findExperiments().isPresent();
+        List<Experiment> bases = hasExperiments
+                ? Enumerator.listBases(run.manifest(), getSettings().pairsPerFault())
+                : List.of();
+        List<Experiment> untraced =
+                hasExperiments ? selectSample(Enumerator.listUntracedExperiments(run.manifest())) : List.of();
+        return Stream.concat(
+                        bases.stream().map(base -> new Job(base, /* traced= */ true, /* required= */ true)),
+                        createJobs(
+                                Stream.concat(streamScenarios(true), untraced.stream())
+                                        .toList(),
+                                streamScenarios(false).toList()))
+                .toList();
+    }
+
+    public List<Job> listFollowUps(Trace trace) {
+        return createJobs(
+                        selectSample(Enumerator.listRequired(run.manifest(), trace)),
+                        selectSample(Enumerator.listOptional(
+                                run.manifest(), trace, run.seed(), getSettings().pairsPerFault())))
+                .toList();
+    }
+
+    /** Returns the records from which the judge sees that one of {@code jobs} is missing. */
+    public static List<Event> describePlan(List<Job> jobs) {
+        List<Event> events = new ArrayList<>();
+        List<Experiment> bases =
+                jobs.stream().filter(Job::traced).map(Job::experiment).toList();
+        if (!bases.isEmpty()) {
+            events.add(new TracesPlanned(bases));
+        }
+        for (boolean isRequired : List.of(true, false)) {
+            jobs.stream()
+                    .filter(job -> !job.traced() && job.required() == isRequired)
+                    .map(Job::experiment)
+                    .gather(Gatherers.windowFixed(EXPERIMENTS_PER_RECORD))
+                    .forEach(part -> events.add(new ExperimentsPlanned(part, isRequired)));
+        }
+        return events;
+    }
+
+    private static Stream<Job> createJobs(List<Experiment> required, List<Experiment> optional) {
+        Set<Experiment> requiredSet = new HashSet<>(required);
+        return Stream.concat(required.stream(), optional.stream())
+                .distinct()
+                .map(experiment -> new Job(experiment, /* traced= */ false, requiredSet.contains(experiment)));
+    }
+
+    private Stream<Experiment> streamScenarios(boolean isRequired) {
+        return scenarios.stream()
+                .filter(scenario -> scenario.required() == isRequired)
+                .map(Scenario::experiment);
+    }
+
+    private List<Experiment> selectSample(List<Experiment> experiments) {
+        return experiments.stream()
+                .filter(getSettings().compileFilter().and(this::isSampled))
+                .toList();
+    }
+
+    private boolean isSampled(Experiment experiment) {
+        return new SplittableRandom(run.seed() + HexFormat.fromHexDigitsToLong(experiment.computeId())).nextInt(100)
+                < getSettings().samplePercent();
+    }
+
+    private Profile.Experiments getSettings() {
+        return run.profile().findExperiments().orElseThrow();
+    }
+}
