@@ -11,6 +11,10 @@ public interface EvidenceSource {
     /** Ends the defect of a stream that was fenced and recovered, and that is intact up to its seal. */
     String UNCLOSED_STREAM_DEFECT = " was not closed by its writer";
 
+    static boolean isUnclosed(String defect) {
+        return defect.endsWith(UNCLOSED_STREAM_DEFECT);
+    }
+
     RunDescription getRun();
 
     /** Returns the plan that the run executed, which today's planner might not draw. */
@@ -22,6 +26,13 @@ public interface EvidenceSource {
     /** Lists the tasks in the order of their numbers. A task, and a run of an earlier release, lists itself. */
     default List<? extends EvidenceSource> listTasks() {
         return List.of(this);
+    }
+
+    /** Returns the last task that ran the main deployment. */
+    default Optional<? extends EvidenceSource> findMainTask() {
+        return listTasks().reversed().stream()
+                .filter(task -> task.getRun().hasMainDeployment())
+                .findFirst();
     }
 
     /**

@@ -73,9 +73,22 @@ final class Exclusions {
             exclusions.add("The experiments that %s would have given."
                     .formatted(Formats.formatQuantity(experiments.failedTraces(), "failed trace")));
         }
-        if (experiments != null && experiments.droppedAgents() > 0) {
+        if (experiments != null && experiments.droppedAgents() instanceof Integer agentCount && agentCount > 0) {
             exclusions.add("Late attempts in the cells of %s, whose experiments ran again elsewhere."
-                    .formatted(Formats.formatQuantity(experiments.droppedAgents(), "lost agent")));
+                    .formatted(Formats.formatQuantity(agentCount, "lost agent")));
+        }
+        Coverage.Tasks tasks = verdict.coverage().tasks();
+        if (tasks != null && tasks.discarded() > 0) {
+            exclusions.add("Late attempts in %s that gave no coverage, and whose work ran again."
+                    .formatted(Formats.formatQuantity(tasks.discarded(), "task")));
+        }
+        if (tasks != null && !tasks.undecidedFindings().isEmpty()) {
+            exclusions.add("%s that the loss or a pause of an agent may explain; see coverage.tasks in verdict.json."
+                    .formatted(Formats.formatQuantity(tasks.undecidedFindings().size(), "finding")));
+        }
+        if (tasks != null && !tasks.processFailures().isEmpty()) {
+            exclusions.add("%s of the engine's processes that did not recur; see coverage.tasks in verdict.json."
+                    .formatted(Formats.formatQuantity(tasks.processFailures().size(), "failure")));
         }
         exclusions.addAll(listClockExclusions(experiments == null ? List.of() : experiments.clockFaults()));
         if (manifest.timings().takeoverTimeout() == null) {

@@ -115,6 +115,7 @@ public final class UnjudgedVerdict {
                         0,
                         0,
                         false,
+                        null,
                         null),
                 null,
                 null,

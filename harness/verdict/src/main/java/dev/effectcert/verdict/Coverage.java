@@ -5,6 +5,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.experiment.ActionKind;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param abandonedStepCount the steps without an effect that the engine reported as abandoned
  * @param quietWindowObserved whether the run ended with a full quiet window
  * @param experiments null if the run had no cells
+ * @param tasks null before rules version 5, and if the evidence was not judged
  */
 public record Coverage(
         SortedMap<Integer, Integer> provenRacesByWidth,
@@ -34,7 +36,21 @@ public record Coverage(
         long loadEffectsPerSecond,
         long abandonedStepCount,
         boolean quietWindowObserved,
-        @Nullable Experiments experiments) {
+        @Nullable Experiments experiments,
+        @Nullable Tasks tasks) {
+
+    /**
+     * The tasks of a run.
+     *
+     * @param discarded those that give no coverage, because they were lost or disturbed, or a process of the engine failed
+     * @param undecidedFindings the first 100 that a missing record or a pause of an agent may explain, and that another task's attempt decides
+     * @param processFailures the first 100 failures of an engine's process that did not recur in the same experiment
+     */
+    public record Tasks(int total, int discarded, List<Finding> undecidedFindings, List<Finding> processFailures) {
+        public Stream<Finding> streamFindings() {
+            return Stream.concat(undecidedFindings.stream(), processFailures.stream());
+        }
+    }
 
     /**
      * The experiments on cells.
@@ -42,7 +58,7 @@ public record Coverage(
      * @param required those that a pass needs to land or to be inapplicable: the single faults
      * @param optionalLanded the others that landed, such as sampled pairs of faults
      * @param failedTraces the workflows and faults that could not be traced, and so gave no experiments
-     * @param droppedAgents those that were lost, and whose experiments the others ran again
+     * @param droppedAgents only before rules version 5: the lost agents whose experiments the others ran again
      * @param discardedAttempts the attempts that did not land, whether or not a later one did
      * @param workflowHidden whether no message of a traced workflow contained its id
      * @param dispatchDiffers whether a dispatched claim sent a request that no traced claim did
@@ -56,7 +72,7 @@ public record Coverage(
             int optionalLanded,
             int optionalNotLanded,
             int failedTraces,
-            int droppedAgents,
+            @Nullable Integer droppedAgents,
             int discardedAttempts,
             boolean workflowHidden,
             boolean dispatchDiffers,

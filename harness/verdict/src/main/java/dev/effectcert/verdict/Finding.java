@@ -2,12 +2,15 @@ package dev.effectcert.verdict;
 
 import dev.effectcert.evidence.RecordId;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that the judge found.
  *
  * @param id such as {@code F1}, unique within the verdict; null if the verdict does not list the finding
+ * @param task the task that has {@code records}; null if that is {@code cell}, or if the finding compares several tasks
  * @param cell the cell to which {@code step} and the hosts of {@code message} belong; null for the main deployment
  * @param experiment the id of the experiment in which it was found, if any
  * @param step null if the finding is about no single step of the engine
@@ -17,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 public record Finding(
         @Nullable String id,
         Reason reason,
+        @Nullable Integer task,
         @Nullable Integer cell,
         @Nullable String experiment,
         @Nullable Integer step,
         String message,
         List<RecordId> records) {
+    /** The length of each list of findings in {@link Coverage}. */
+    public static final int MAX_LISTED_COUNT = 100;
+
     private static final int MAX_RECORDS = 12;
 
     public Finding {
@@ -29,22 +36,34 @@ public record Finding(
     }
 
     public Finding(Reason reason, @Nullable Integer step, String message, List<RecordId> records) {
-        this(null, reason, null, null, step, message, records);
+        this(null, reason, null, null, null, step, message, records);
     }
 
     public Finding withId(@Nullable String newId) {
-        return new Finding(newId, reason, cell, experiment, step, message, records);
+        return new Finding(newId, reason, task, cell, experiment, step, message, records);
     }
 
     /** Returns this finding as one of {@code newCell}, with a message that says where it was found. */
     public Finding withCell(int newCell, @Nullable String newExperiment) {
         String location =
                 newExperiment == null ? "Cell " + newCell : "Experiment " + newExperiment + ", cell " + newCell;
-        return new Finding(id, reason, newCell, newExperiment, step, location + ": " + message, records);
+        return new Finding(id, reason, null, newCell, newExperiment, step, location + ": " + message, records);
     }
 
     public Finding withExperiment(String newExperiment) {
-        return new Finding(id, reason, cell, newExperiment, step, message, records);
+        return new Finding(id, reason, task, cell, newExperiment, step, message, records);
+    }
+
+    public Finding withTask(@Nullable Integer newTask) {
+        return new Finding(id, reason, newTask, cell, experiment, step, message, records);
+    }
+
+    /** Returns the first {@link #MAX_LISTED_COUNT} of {@code findings}, with ids that count from 1 after {@code prefix}. */
+    public static List<Finding> numberFindings(String prefix, Stream<Finding> findings) {
+        List<Finding> listed = findings.limit(MAX_LISTED_COUNT).toList();
+        return IntStream.range(0, listed.size())
+                .mapToObj(index -> listed.get(index).withId(prefix + (index + 1)))
+                .toList();
     }
 
     public static Finding createForRun(Reason reason, String message, RecordId... records) {

@@ -1,25 +1,20 @@
 package dev.effectcert.verdict;
 
 import dev.effectcert.evidence.EvidenceSource;
-import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
-import dev.effectcert.plan.Plan;
-import dev.effectcert.protocol.manifest.Manifest;
-import dev.effectcert.verdict.checker.CheckerSuite;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
-import dev.effectcert.verdict.result.LabStallCounter;
-import dev.effectcert.verdict.result.ResultTable;
-import dev.effectcert.verdict.text.Summary;
-import dev.effectcert.verdict.timeline.Recorded;
-import java.util.Comparator;
+import dev.effectcert.verdict.task.JudgedTask;
+import dev.effectcert.verdict.task.TaskMerger;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Judges evidence. The result depends on nothing else: no clock, stream order or thread timing.
  *
- * <p>A parallel first pass ({@link RunHistory}) sets aside the steps that have one attempt with ids of its own. A second
+ * <p>Each task is judged by itself, and {@link TaskMerger} combines them. A parallel first pass ({@link RunHistory}) sets aside the steps that have one attempt with ids of its own. A second
  * pass ({@link StepReader}) loads every other step in full and hands it to each requirement's checker. Canaries
  * and control races take the same path, ahead of the engine's steps. The calling thread owns all state here. Repeats
  * are classified in parallel, so no query of {@link RunHistory} may change it.
@@ -35,60 +30,34 @@ public final class Judge {
         return judgeEvidence(source, (_, _) -> {});
     }
 
-    /** Also passes {@code listener} every finding, of which the verdict keeps only a few. */
+    /** Also passes {@code listener} every finding, of which the verdict keeps only a few, and those of main tasks that were replaced. */
     public static Verdict judgeEvidence(EvidenceSource source, FindingListener listener) {
         return judgeEvidence(source, listener, BATCH_RECORD_LIMIT);
     }
 
     static Verdict judgeEvidence(EvidenceSource source, FindingListener listener, int batchRecordLimit) {
-        Plan plan = source.getPlan();
-        CompletableFuture<String> scheduleDigest = CompletableFuture.supplyAsync(plan::computeScheduleDigest);
-        RunHistory history = RunHistory.scanEvidence(source, plan);
-        ResultTable results = new ResultTable(history, listener);
-        CheckerSuite suite = new CheckerSuite(history, results);
-        try {
-            suite.runCheckers(source, batchRecordLimit);
-        } catch (RuntimeException e) {
-            results.failUnfinishedRows(e.toString());
-        }
-
-        RunDescription run = history.run();
-        Manifest manifest = run.manifest();
-        List<RequirementResult> rows = results.createResults();
-        Outcome outcome = Outcome.fromStatuses(
-                rows.stream().map(RequirementResult::status).toList());
-        Coverage coverage = suite.createCoverage();
-        Verdict.Counts counts = suite.createCounts();
-        return new Verdict(
-                Verdict.FORMAT_VERSION,
-                Verdict.RULES_VERSION,
-                outcome,
-                manifest.guarantee(),
-                Summary.summarizeResults(outcome, run, rows, counts, coverage),
-                plan.isStillCertifying(),
-                run.runId(),
-                new Verdict.Engine(manifest.name(), manifest.version()),
-                run.harnessVersion(),
-                run.profile().name(),
-                run.seed(),
-                run.buildDigest(),
-                scheduleDigest.join(),
-                source.getDigest(),
-                rows,
-                suite.describeExperiments(rows),
-                counts,
-                coverage,
-                suite.getDetectionPower(),
-                LabStallCounter.countStalls(history),
-                listPrograms(history),
-                new Verdict.RunTimings(0, plan.getTotalQuiet().toMillis(), 0));
+        return combineTasks(source, task -> new JudgedTask(task, listener, batchRecordLimit), listener);
     }
 
-    private static List<ProgramStarted> listPrograms(RunHistory history) {
-        return history.log().listEvents(ProgramStarted.class).stream()
-                .map(Recorded::event)
-                .distinct()
-                .sorted(Comparator.comparing(ProgramStarted::path).thenComparing(ProgramStarted::digest))
-                .toList();
+    /** Judges one of a run's {@link EvidenceSource#listTasks tasks}. */
+    public static JudgedTask judgeTask(EvidenceSource task) {
+        return new JudgedTask(task, (_, _) -> {}, BATCH_RECORD_LIMIT);
+    }
+
+    /** Returns the same verdict as {@link #judgeEvidence}, if {@code judgments} gives a result of {@link #judgeTask} for each task. */
+    public static Verdict combineTasks(EvidenceSource source, Function<EvidenceSource, JudgedTask> judgments) {
+        return combineTasks(source, judgments, (_, _) -> {});
+    }
+
+    private static Verdict combineTasks(
+            EvidenceSource source, Function<EvidenceSource, JudgedTask> judgments, FindingListener listener) {
+        List<? extends EvidenceSource> tasks = source.listTasks();
+        JudgedTask[] judged = new JudgedTask[tasks.size()];
+        IntPredicate isMain = index -> tasks.get(index).getRun().hasMainDeployment();
+        IntConsumer judge = index -> judged[index] = judgments.apply(tasks.get(index));
+        // A main deployment uses every core by itself, and calls the listener.
+        IntStream.range(0, judged.length).filter(isMain).forEach(judge);
+        IntStream.range(0, judged.length).parallel().filter(isMain.negate()).forEach(judge);
+        return TaskMerger.mergeTasks(source, List.of(judged), listener);
     }
 }

@@ -8,6 +8,7 @@ import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.plan.Plan;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -17,10 +18,22 @@ import java.util.function.Supplier;
 /** Collects the defects of the streams that are read, so that partial output is never taken for all. Thread-safe. */
 public final class DefectCollector implements EvidenceSource {
     private final EvidenceSource source;
-    private final Set<String> defects = new ConcurrentSkipListSet<>();
+    private final Set<String> defects;
 
     public DefectCollector(EvidenceSource source) {
+        this(source, new ConcurrentSkipListSet<>());
+    }
+
+    private DefectCollector(EvidenceSource source, Set<String> defects) {
         this.source = source;
+        this.defects = defects;
+    }
+
+    @Override
+    public List<DefectCollector> listTasks() {
+        return source.listTasks().stream()
+                .map(task -> new DefectCollector(task, defects))
+                .toList();
     }
 
     @Override
@@ -41,7 +54,7 @@ public final class DefectCollector implements EvidenceSource {
     @Override
     public Optional<String> readStream(StreamId stream, Consumer<EvidenceRecord> consumer) {
         Optional<String> defect = source.readStream(stream, consumer);
-        defect.ifPresent(defects::add);
+        defect.ifPresent(this::addDefect);
         return defect;
     }
 
@@ -49,8 +62,18 @@ public final class DefectCollector implements EvidenceSource {
     public Optional<String> scanStream(
             StreamId stream, RecordFilter filter, Supplier<Consumer<EvidenceRecord>> consumers) {
         Optional<String> defect = source.scanStream(stream, filter, consumers);
-        defect.ifPresent(defects::add);
+        defect.ifPresent(this::addDefect);
         return defect;
+    }
+
+    /** A lost task is part of an intact run: its streams hold all that was acknowledged. */
+    private void addDefect(String defect) {
+        Integer task = getRun().findTaskNumber();
+        if (task == null) {
+            defects.add(defect);
+        } else if (!EvidenceSource.isUnclosed(defect)) {
+            defects.add(RunDescription.formatTaskDirectory(task) + ": " + defect);
+        }
     }
 
     boolean hasDefects() {

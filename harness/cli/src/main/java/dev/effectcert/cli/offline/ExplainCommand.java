@@ -1,9 +1,11 @@
 package dev.effectcert.cli.offline;
 
 import dev.effectcert.cli.terminal.TerminalText;
+import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.text.CellHistories;
 import dev.effectcert.report.text.FindingHistory;
@@ -72,7 +74,11 @@ public final class ExplainCommand implements Callable<Integer> {
                     evidence,
                     UNJUDGED_NOTICE + "\n" + formatEvents(UnjudgedEvidence.describeStep(evidence, step, List.of())));
         }
-        StepHistory history = StepHistories.loadHistories(evidence, plan, List.of(step))
+        EvidenceSource mainTask = evidence.findMainTask()
+                .orElseThrow(() -> new InvalidInputException(
+                        "step: is %s, but this run has no main deployment; name a finding or an experiment"
+                                .formatted(step)));
+        StepHistory history = StepHistories.loadHistories(mainTask, plan, List.of(step))
                 .firstEntry()
                 .getValue();
         return printText(
@@ -84,14 +90,11 @@ public final class ExplainCommand implements Callable<Integer> {
     private String explainFinding(StoredRun run, Finding finding) throws IOException {
         FindingHistory history =
                 FindingHistory.loadHistory(run.getEvidence(), run.getCells().cells(), finding);
-        String experiment = finding.experiment() == null
-                ? ""
-                : "Experiment %s. %s\n"
-                        .formatted(
-                                finding.experiment(),
-                                run.getExperiment(finding.experiment())
-                                        .experiment()
-                                        .describeExperiment());
+        String experiment = run.getCells()
+                .findExperiment(finding)
+                .map(result -> "Experiment %s. %s\n"
+                        .formatted(result.id(), result.experiment().describeExperiment()))
+                .orElse("");
         Set<RecordId> citedRecords = Set.copyOf(finding.records());
         List<String> logLines = LogExcerpt.selectLines(outputDirectory, history);
         return history.formatSummary()

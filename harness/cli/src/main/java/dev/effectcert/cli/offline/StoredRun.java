@@ -3,6 +3,7 @@ package dev.effectcert.cli.offline;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.report.RunOutput;
+import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
@@ -85,10 +86,12 @@ public final class StoredRun {
     }
 
     private Stream<Finding> streamFindings() {
-        return Stream.concat(
-                verdict.requirements().stream()
-                        .flatMap(row -> row.findings().stream())
-                        .sorted(Comparator.comparing(Finding::reason)),
-                verdict.coverage().explainedRepeats().stream());
+        return Stream.of(
+                        verdict.requirements().stream()
+                                .flatMap(row -> row.findings().stream())
+                                .sorted(Comparator.comparing(Finding::reason)),
+                        verdict.coverage().explainedRepeats().stream(),
+                        Stream.ofNullable(verdict.coverage().tasks()).flatMap(Coverage.Tasks::streamFindings))
+                .flatMap(findings -> findings);
     }
 }

@@ -62,7 +62,8 @@ final class UnjudgedEvidence {
                             .toList();
                     results.put(id, new ExperimentResult(id, experiment, false, attempts, findings));
                 });
-        return new JudgedCells(cells, results, List.of(), Collections.emptySortedMap(), 0, null);
+        return new JudgedCells(
+                cells, results, List.of(), Collections.emptySortedMap(), 0, null, JudgedCells.Discarded.NONE);
     }
 
     /** Returns no events unless {@code finding} is about a step of the engine. */

@@ -33,7 +33,10 @@ class ReplaySelectionTest {
         addFailure(ActionKind.STOP_HOST, Finding.createForRun(Reason.REPEATED_EFFECT, ""));
 
         List<Experiment> alternatives = new ReplaySelection(List.of(tried), "")
-                .listAlternatives(FINDING, new JudgedCells(List.of(), results, List.of(), new TreeMap<>(), 0, null));
+                .listAlternatives(
+                        FINDING,
+                        new JudgedCells(
+                                List.of(), results, List.of(), new TreeMap<>(), 0, null, JudgedCells.Discarded.NONE));
 
         assertThat(alternatives)
                 .map(experiment -> experiment.injections().getFirst().action())

@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cell of a run, as evidence of its own: the cell's records without their envelopes, the records that concern its
@@ -60,13 +61,22 @@ public final class CellEvidence implements EvidenceSource {
     }
 
     /**
-     * Reads every cell of {@code source} in one pass, in the order of their numbers. If a declaration is missing from
+     * Reads every cell of the run or task {@code source} in one pass, in the order of their numbers. If a declaration is missing from
      * damaged evidence, the cell's records end before the first one that needs it.
      */
     public static List<CellEvidence> readCells(EvidenceSource source) {
+        return source.listTasks().parallelStream()
+                .flatMap(task -> readTask(task).stream())
+                .toList();
+    }
+
+    private static List<CellEvidence> readTask(EvidenceSource task) {
+        if (task.getRun().task() != null && task.getRun().hasMainDeployment()) {
+            return List.of();
+        }
         SortedMap<RecordId, EvidenceRecord> recordsById = new ConcurrentSkipListMap<>();
-        source.scanRecords(FILTER, record -> recordsById.put(record.id(), record));
-        return groupCells(source, recordsById.values());
+        task.scanRecords(FILTER, record -> recordsById.put(record.id(), record));
+        return groupCells(task, recordsById.values());
     }
 
     /** Returns the cells among {@code sortedRecords}, which are distinct records of {@code source} in the order of their ids. */
@@ -107,6 +117,11 @@ public final class CellEvidence implements EvidenceSource {
     /** Returns the cell's number, which is unique within the run. */
     public int getCell() {
         return cell;
+    }
+
+    /** Returns null in the evidence of an earlier release. */
+    public @Nullable Integer findTaskNumber() {
+        return source.getRun().findTaskNumber();
     }
 
     public int getAgent() {

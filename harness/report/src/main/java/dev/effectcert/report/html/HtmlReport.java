@@ -76,12 +76,14 @@ public record HtmlReport(
             Signature signature) {
         RunDescription run = evidence.getRun();
         try {
-            RunCharts charts = new RunCharts(
-                    new RunTimeline(evidence),
-                    Duration.ofMillis(
-                            verdict.coverage().quietWindowObserved()
-                                    ? verdict.timings().quietWindowMs()
-                                    : 0));
+            RunCharts charts = evidence.listTasks().isEmpty()
+                    ? null
+                    : new RunCharts(
+                            new RunTimeline(evidence),
+                            Duration.ofMillis(
+                                    verdict.coverage().quietWindowObserved()
+                                            ? verdict.timings().quietWindowMs()
+                                            : 0));
             JudgedCells cells = ExperimentJudge.judgeCells(evidence);
             List<FindingView> views =
                     FindingHistory.loadHistories(evidence, cells.cells(), selectFindings(verdict)).stream()

@@ -47,7 +47,11 @@ final class RunTimeline {
     RunTimeline(EvidenceSource source) {
         plan = source.getPlan();
         Map<RecordId, EvidenceRecord> recordsById = new ConcurrentSkipListMap<>();
-        source.scanRecords(
+        // Each task has its own clock, so this shows the main deployment, or else the cell of a replay.
+        EvidenceSource task = source.findMainTask()
+                .map(EvidenceSource.class::cast)
+                .orElseGet(() -> source.listTasks().getLast());
+        task.scanRecords(
                 RecordFilter.selectRecords(new BitSet(), List.of(RunEvent.class, FaultEvent.class)),
                 record -> recordsById.put(record.id(), record));
         records = List.copyOf(recordsById.values());

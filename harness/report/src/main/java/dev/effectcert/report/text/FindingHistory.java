@@ -1,6 +1,7 @@
 package dev.effectcert.report.text;
 
 import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent;
@@ -13,6 +14,7 @@ import dev.effectcert.verdict.history.StepHistories;
 import dev.effectcert.verdict.history.StepHistory;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param workflowId empty outside a cell, like {@code requests}
  * @param requests what the hosts asked their services and peers about the workflow
  * @param story the events in one sentence, or empty
+ * @param task that of the events; null for an earlier release
  */
 public record FindingHistory(
         Finding finding,
@@ -34,26 +37,22 @@ public record FindingHistory(
         List<StepEvent> events,
         List<StepEvent> requests,
         String story,
-        @Nullable LikelyCause cause) {
+        @Nullable LikelyCause cause,
+        @Nullable Integer task) {
     public static FindingHistory createWithoutStep(Finding finding) {
-        return new FindingHistory(finding, "", "", List.of(), List.of(), "", null);
+        return new FindingHistory(finding, "", "", List.of(), List.of(), "", null, finding.task());
     }
 
     public static FindingHistory loadHistory(EvidenceSource run, List<CellEvidence> cells, Finding finding) {
         return loadHistories(run, cells, List.of(finding)).getFirst();
     }
 
-    /** Returns one history for each of {@code findings}, and reads {@code run} at most once. */
+    /** Returns one history for each of {@code findings}, and reads each task of {@code run} at most once. */
     public static List<FindingHistory> loadHistories(
             EvidenceSource run, List<CellEvidence> cells, List<Finding> findings) {
         Plan plan = run.getPlan();
-        List<Integer> mainSteps = findings.stream()
-                .filter(finding -> finding.cell() == null)
-                .flatMap(finding -> Stream.ofNullable(finding.step()))
-                .filter(step -> step < plan.getStepCount())
-                .toList();
-        Map<Integer, StepHistory> mainHistories =
-                mainSteps.isEmpty() ? Map.of() : StepHistories.loadHistories(run, plan, mainSteps);
+        Map<Finding, StepHistory> mainHistories = new HashMap<>();
+        run.listTasks().forEach(task -> addMainHistories(task, findings, mainHistories));
         List<FindingHistory> histories = new ArrayList<>();
         for (Finding finding : findings) {
             Integer step = finding.step();
@@ -61,7 +60,7 @@ public record FindingHistory(
                     .filter(candidate -> Objects.equals(finding.cell(), candidate.getCell()))
                     .findFirst()
                     .orElse(null);
-            StepHistory mainHistory = step == null || finding.cell() != null ? null : mainHistories.get(step);
+            StepHistory mainHistory = mainHistories.get(finding);
             if (step != null && cell != null) {
                 histories.add(describeCellHistory(finding, cell, step));
             } else if (mainHistory != null) {
@@ -74,6 +73,24 @@ public record FindingHistory(
         return histories;
     }
 
+    private static void addMainHistories(
+            EvidenceSource task, List<Finding> findings, Map<Finding, StepHistory> histories) {
+        Map<Finding, Integer> steps = new HashMap<>();
+        for (Finding finding : findings) {
+            if (finding.step() instanceof Integer step
+                    && finding.cell() == null
+                    && Objects.equals(finding.task(), task.getRun().findTaskNumber())
+                    && task.getRun().hasMainDeployment()
+                    && step < task.getPlan().getStepCount()) {
+                steps.put(finding, step);
+            }
+        }
+        if (!steps.isEmpty()) {
+            Map<Integer, StepHistory> loaded = StepHistories.loadHistories(task, task.getPlan(), steps.values());
+            steps.forEach((finding, step) -> histories.put(finding, Objects.requireNonNull(loaded.get(step))));
+        }
+    }
+
     public static FindingHistory describeHistory(Finding finding, Plan plan, String plannedStep, StepHistory history) {
         List<StepEvent> events = StepDescriber.describeHistory(plan, history);
         return new FindingHistory(
@@ -84,7 +101,8 @@ public record FindingHistory(
                 List.of(),
                 StepNarrator.narrateHistory(plan, events),
                 LikelyCause.inferCause(finding.reason(), plan, history.step(), events)
-                        .orElse(null));
+                        .orElse(null),
+                finding.task());
     }
 
     private static FindingHistory describeCellHistory(Finding finding, CellEvidence cell, int step) {
@@ -105,7 +123,8 @@ public record FindingHistory(
                 history.events,
                 requests,
                 history.story,
-                history.cause);
+                history.cause,
+                cell.findTaskNumber());
     }
 
     /** Returns {@code shownEvents}, which are some of the {@link #events}, with the requests up to the last of them in between. */
@@ -129,7 +148,8 @@ public record FindingHistory(
 
     /** Lists the logs of the hosts that ran the step, relative to the output directory. */
     public List<String> listLogFiles() {
-        String prefix = finding.cell() == null ? "" : "cell-" + finding.cell() + "-";
+        String prefix = (task == null ? "" : RunDescription.formatTaskDirectory(task) + "/")
+                + (finding.cell() == null ? "" : "cell-" + finding.cell() + "-");
         return events.stream()
                 .filter(event -> event.getEvent() instanceof DeliveryEvent || event.getEvent() instanceof GateEntered)
                 .flatMap(event -> event.hosts().stream())

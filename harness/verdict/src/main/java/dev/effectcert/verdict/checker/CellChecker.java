@@ -12,6 +12,7 @@ import dev.effectcert.verdict.classifier.RepeatClassifier;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.result.HarnessStalls;
 import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -107,6 +108,10 @@ public final class CellChecker {
             }
         }
         checkers.forEach((requirement, checker) -> checker.checkRun(createConsumer(requirement, listener)));
+    }
+
+    public boolean hasLongStall() {
+        return HarnessStalls.findLongStall(history).isPresent();
     }
 
     public RecoveryTallies getTallies() {

@@ -1,10 +1,6 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceSource;
-import dev.effectcert.evidence.RecordId;
-import dev.effectcert.evidence.cell.CellEvidence;
-import dev.effectcert.evidence.event.CellEvent.InCell;
-import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
@@ -19,20 +15,18 @@ import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
-import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.JudgedCells;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.result.FindingCollector;
 import dev.effectcert.verdict.result.ResultTable;
-import dev.effectcert.verdict.timeline.Recorded;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,6 +36,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs every requirement's checker, and keeps the tallies that they share. The judging thread owns it. */
 public final class CheckerSuite {
+    /** Gets each finding about a step, before incomplete evidence voids it. */
+    @FunctionalInterface
+    public interface StepListener {
+        void acceptFinding(StepRecords step, Requirement requirement, Finding finding);
+    }
+
+    /** The rows that need no tally of a cell. */
+    private static final Set<Requirement> LOCAL_REQUIREMENTS = Set.of(
+            Requirement.RACE_CONTROL,
+            Requirement.DELIVERY_WORKS,
+            Requirement.RACE_PROVEN,
+            Requirement.EXCLUSIVE_CLAIM,
+            Requirement.STABLE_IDENTITY,
+            Requirement.NO_LOST_EFFECT,
+            Requirement.BOUNDED_REDELIVERY);
+
     private record ClassifiedStep(StepRecords records, Optional<Finding> repeat) {}
 
     private final RunHistory history;
@@ -56,6 +66,7 @@ public final class CheckerSuite {
     private final MissingEffectClassifier missingEffects;
     private Verdict.@Nullable DetectionPower detectionPower;
     private JudgedCells cells = JudgedCells.NONE;
+    private Map<Requirement, Checker> mainCheckers = Map.of();
 
     public CheckerSuite(RunHistory history, ResultTable results) {
         this.history = history;
@@ -66,12 +77,14 @@ public final class CheckerSuite {
         tallies = new RecoveryTallies(history);
         faults = tallies.getFaults();
         races = new RaceProvenChecker(history);
-        quietViolations = new QuietWindow(history, /* isCell= */ false).listViolations();
+        quietViolations = history.run().hasMainDeployment()
+                ? new QuietWindow(history, /* isCell= */ false).listViolations()
+                : List.of();
         missingEffects = new MissingEffectClassifier(history, quietViolations.isEmpty());
     }
 
-    /** Reads the steps from {@code source} in batches of about {@code batchRecordLimit} records, and fills every row. */
-    public void runCheckers(EvidenceSource source, int batchRecordLimit) {
+    /** Reads the steps from {@code source} in batches of about {@code batchRecordLimit} records, and fills the rows that need no other task. */
+    public void checkTask(EvidenceSource source, int batchRecordLimit, StepListener listener) {
         BitSet harnessSteps = history.steps().selectNontrivialSteps();
         BitSet engineSteps = harnessSteps.get(0, plan.getStepCount());
         harnessSteps.andNot(engineSteps);
@@ -90,55 +103,35 @@ public final class CheckerSuite {
         reader.readSteps(harnessSteps.cardinality(), Function.identity(), controls::addStep);
         results.finishRow(Requirement.EVIDENCE_COMPLETE, new EvidenceCompleteChecker(history, controls)::checkRun);
 
-        checkCells(source);
-        CapabilityRows.finishRows(plan.getProfile(), cells, results);
-        if (history.run().replay() != null) {
-            Stream.of(Requirement.values()).forEach(requirement -> results.finishRow(requirement, _ -> {}));
+        if (!history.run().hasMainDeployment()) {
             return;
         }
-
         RepeatClassifier repeats = new RepeatClassifier(history);
         DetectionPowerChecker power = new DetectionPowerChecker(history, repeats);
         detectionPower = power.getPower();
-        Map<Requirement, Checker> checkers = createCheckers();
-        checkers.merge(Requirement.SINGLE_EFFECT, power, CompositeChecker::new);
+        mainCheckers = createCheckers();
+        mainCheckers.merge(Requirement.SINGLE_EFFECT, power, CompositeChecker::new);
         reader.readSteps(
                 engineSteps.cardinality(),
                 step -> new ClassifiedStep(step, repeats.classifyStep(step)),
-                step -> checkStep(step.records(), step.repeat(), checkers));
-        checkers.forEach((requirement, checker) -> results.finishRow(requirement, checker::checkRun));
+                step -> checkStep(step.records(), step.repeat(), listener));
+        finishRows(LOCAL_REQUIREMENTS::contains);
     }
 
-    private void checkCells(EvidenceSource source) {
-        // If this fails, the main deployment can still prove a violation.
-        results.runCheck(Requirement.SINGLE_EFFECT, findings -> {
-            cells = ExperimentJudge.judgeCells(
-                    source, CellEvidence.groupCells(source, history.log().getRecords()));
-            cells.tallies().forEach(tallies::addCell);
-            cells.findUnjudgedAttempt(history.log().listEvents(InCell.class)).ifPresent(findings);
+    /** Fills the remaining rows. The table must already have the findings of {@code judgedCells}. */
+    public void checkRun(JudgedCells judgedCells) {
+        cells = judgedCells;
+        cells.tallies().forEach(tallies::addCell);
+        CapabilityRows.finishRows(plan.getProfile(), cells, results);
+        finishRows(requirement -> !LOCAL_REQUIREMENTS.contains(requirement));
+    }
+
+    private void finishRows(Predicate<Requirement> isSelected) {
+        mainCheckers.forEach((requirement, checker) -> {
+            if (isSelected.test(requirement)) {
+                results.finishRow(requirement, checker::checkRun);
+            }
         });
-        Predicate<Finding> isValid = createQuietFilter();
-        cells.findings().stream()
-                .filter(row -> isValid.test(row.finding()))
-                .forEach(row -> results.addCellFinding(row.requirement(), row.finding()));
-    }
-
-    /** All deployments share the drain deadline. If one of them overran it, the quiet ones do not show a fault of the lab. */
-    private Predicate<Finding> createQuietFilter() {
-        List<RecordId> deadlines = history.log().listEvents(DrainDeadlinePassed.class).stream()
-                .map(Recorded::id)
-                .toList();
-        Predicate<Finding> citesDeadline = finding -> !Collections.disjoint(finding.records(), deadlines);
-        // The second record is an unanswered probe.
-        Predicate<Finding> namesCause = finding ->
-                finding.reason() == Reason.NEVER_QUIET || finding.records().size() > 1;
-        boolean isEngineLate =
-                streamQuietViolations().anyMatch(citesDeadline.and(finding -> finding.reason() == Reason.NEVER_QUIET));
-        boolean isCauseKnown = streamQuietViolations().anyMatch(citesDeadline.and(namesCause));
-        return finding -> finding.reason() != Reason.QUIET_NOT_OBSERVED
-                || !citesDeadline.test(finding)
-                || !isCauseKnown
-                || (!isEngineLate && namesCause.test(finding));
     }
 
     private Stream<Finding> streamQuietViolations() {
@@ -162,12 +155,7 @@ public final class CheckerSuite {
         checkers.put(Requirement.PAUSE_RECOVERY, new RecoveryChecker(Fault.Kind.PAUSE, minimumHits, faults));
         checkers.put(Requirement.PARTITION_RECOVERY, new RecoveryChecker(Fault.Kind.PARTITION, minimumHits, faults));
         checkers.put(Requirement.PARALLEL_BRANCHES, tallies.getBranches());
-        checkers.put(
-                Requirement.BOUNDED_REDELIVERY,
-                new BoundedRedeliveryChecker(
-                        history,
-                        effects,
-                        quietViolations.stream().filter(createQuietFilter()).toList()));
+        checkers.put(Requirement.BOUNDED_REDELIVERY, new BoundedRedeliveryChecker(history, effects, quietViolations));
         checkers.merge(Requirement.DELIVERY_WORKS, new GateChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.SINGLE_EFFECT, tallies.getStepTimeouts(), CompositeChecker::new);
         checkers.merge(Requirement.STABLE_IDENTITY, new ExecutionIdChecker(history), CompositeChecker::new);
@@ -177,13 +165,17 @@ public final class CheckerSuite {
         return checkers;
     }
 
-    private void checkStep(StepRecords step, Optional<Finding> repeat, Map<Requirement, Checker> checkers) {
+    private void checkStep(StepRecords step, Optional<Finding> repeat, StepListener listener) {
         effects.addStep(step);
         tallies.addStep(step);
         missingEffects.addStep(step);
 
-        checkers.forEach((requirement, checker) ->
-                results.runCheck(requirement, findings -> checker.checkStep(step, repeat, findings)));
+        mainCheckers.forEach((requirement, checker) -> results.runCheck(
+                requirement,
+                findings -> checker.checkStep(
+                        step,
+                        repeat,
+                        findings.andThen(finding -> listener.acceptFinding(step, requirement, finding)))));
     }
 
     public Verdict.Counts createCounts() {
@@ -209,32 +201,41 @@ public final class CheckerSuite {
         return detectionPower;
     }
 
-    /** Returns the experiments that the findings of {@code rows} and the listed explained repeats name, or null. */
-    public @Nullable Map<String, Experiment> describeExperiments(List<RequirementResult> rows) {
+    /** Returns the experiments that the findings of {@code rows} and of {@code coverage} name, or null. */
+    public @Nullable Map<String, Experiment> describeExperiments(List<RequirementResult> rows, Coverage coverage) {
         Map<String, Experiment> experiments = new TreeMap<>();
-        Stream.concat(
+        Stream.of(
                         rows.stream().flatMap(row -> row.findings().stream()),
-                        results.getRow(Requirement.SINGLE_EFFECT).getExplainedRepeats().stream())
+                        coverage.explainedRepeats().stream(),
+                        Stream.ofNullable(coverage.tasks()).flatMap(Coverage.Tasks::streamFindings))
+                .flatMap(findings -> findings)
                 .flatMap(finding -> cells.findExperiment(finding).stream())
                 .forEach(result -> experiments.put(result.id(), result.experiment()));
         return experiments.isEmpty() ? null : experiments;
     }
 
-    public Coverage createCoverage() {
+    public Coverage.Controls countControls() {
+        return controls.countControls();
+    }
+
+    public Coverage createCoverage(Coverage.Controls controlCounts, Coverage.Tasks tasks) {
         FindingCollector repeats = results.getRow(Requirement.SINGLE_EFFECT);
         return new Coverage(
                 races.getProvenByWidth(),
                 new ScenarioCounter(history, cells).countScenarios(),
                 Stream.of(Fault.Kind.values()).map(faults::countFaults).toList(),
-                controls.countControls(),
+                controlCounts,
                 effects.getRetryCount(),
                 repeats.getExplainedRepeatCount(),
                 repeats.getAvoidableRepeatCount(),
                 repeats.getExplainedRepeats(),
                 effects.computeLoadRate(),
                 countAbandonedSteps(history) + cells.abandonedStepCount(),
-                streamQuietViolations().findAny().isEmpty(),
-                cells.coverage());
+                streamQuietViolations().findAny().isEmpty()
+                        && (history.run().hasMainDeployment()
+                                || !cells.tallies().isEmpty()),
+                cells.coverage(),
+                tasks);
     }
 
     static long countAbandonedSteps(RunHistory history) {

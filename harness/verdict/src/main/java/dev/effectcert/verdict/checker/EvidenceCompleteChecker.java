@@ -1,8 +1,9 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.CellEvent.CellStopped;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
@@ -32,9 +33,6 @@ record EvidenceCompleteChecker(RunHistory history, ControlCounter controls) impl
     @Override
     public void checkRun(Consumer<Finding> findings) {
         for (Recorded<HarnessFailed> failure : history.log().listEvents(HarnessFailed.class)) {
-            if (history.isDropped(failure.getAgent())) {
-                continue;
-            }
             findings.accept(Finding.createForRun(
                     Reason.HARNESS_FAILED,
                     "Agent %s recorded: %s"
@@ -43,16 +41,14 @@ record EvidenceCompleteChecker(RunHistory history, ControlCounter controls) impl
                                     Messages.abbreviateText(failure.event().cause())),
                     failure.id()));
         }
+        if (isFencedAfterEngineFailure()) {
+            return;
+        }
         for (String defect : history.streams().listDefects()) {
-            if (!isFenceOfDroppedAgent(defect)) {
-                findings.accept(
-                        Finding.createForRun(Reason.STREAM_DEFECTIVE, "Stream " + Messages.abbreviateText(defect)));
-            }
+            findings.accept(Finding.createForRun(Reason.STREAM_DEFECTIVE, "Stream " + Messages.abbreviateText(defect)));
         }
         for (int agent = 0; agent < history.run().agentCount(); agent++) {
-            if (!history.isDropped(agent)) {
-                checkSequences(agent, findings);
-            }
+            checkSequences(agent, findings);
             checkCanaries(agent, findings);
         }
         history.plan().getFaults().forEach(fault -> checkFault(fault, findings));
@@ -66,16 +62,11 @@ record EvidenceCompleteChecker(RunHistory history, ControlCounter controls) impl
         });
     }
 
-    /** What a dropped agent did store can fail the engine, so every other defect of its streams counts. */
-    private boolean isFenceOfDroppedAgent(String defect) {
-        return defect.endsWith(EvidenceSource.UNCLOSED_STREAM_DEFECT)
-                && history.run().listStreams().stream()
-                        .anyMatch(stream -> defect.startsWith(stream + ":")
-                                && (history.isDropped(stream.agent()) || endsWithConfirmation(stream.agent())));
-    }
-
-    private boolean endsWithConfirmation(int agent) {
-        return ConfirmedSeals.findFinalConfirmation(history, agent).isPresent();
+    /** The coordinator does not wait for the seal of a task whose engine is gone, so the open streams are no fault of the lab. */
+    private boolean isFencedAfterEngineFailure() {
+        return history.streams().hasUnclosedStream()
+                && !history.streams().hasDamagedStream()
+                && EngineFailures.hasEndedTask(history);
     }
 
     private void checkSequences(int agent, Consumer<Finding> findings) {
@@ -90,8 +81,7 @@ record EvidenceCompleteChecker(RunHistory history, ControlCounter controls) impl
         List<RecordId> seals = history.log().listEvents(Sealed.class, agent).stream()
                 .map(Recorded::id)
                 .toList();
-        if (!seals.equals(List.of(new RecordId(agent, sequences.length() - 1L)))
-                && !(seals.isEmpty() && endsWithConfirmation(agent))) {
+        if (!seals.equals(List.of(new RecordId(agent, sequences.length() - 1L)))) {
             findings.accept(new Finding(
                     Reason.RECORDS_MISSING,
                     null,
@@ -124,11 +114,18 @@ record EvidenceCompleteChecker(RunHistory history, ControlCounter controls) impl
             }
         }
         int untestedShard = testedShards.nextClearBit(0);
-        if (untestedShard < history.run().shardCount() && !history.isDropped(agent)) {
+        if (untestedShard < history.run().shardCount() && !isSealedEarly()) {
             findings.accept(Finding.createForRun(
                     Reason.PLAN_INCOMPLETE,
                     "Agent %s planted no canary through shard %s.".formatted(agent, untestedShard)));
         }
+    }
+
+    /** A stopped cell gives no coverage, so its task waits for nothing. */
+    private boolean isSealedEarly() {
+        return !history.run().hasMainDeployment()
+                && history.log().listEvents(InCell.class).stream()
+                        .anyMatch(envelope -> envelope.event().event() instanceof CellStopped);
     }
 
     private void checkFault(Fault fault, Consumer<Finding> findings) {

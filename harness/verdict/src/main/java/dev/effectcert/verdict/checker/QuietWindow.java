@@ -48,18 +48,17 @@ record QuietWindow(RunHistory history, Closing closing) {
                     List.of(deadline.id())));
         }
         for (int agent = 0; agent < history.run().agentCount(); agent++) {
-            List<Recorded<?>> seals = new ArrayList<>(history.log().listEvents(Sealed.class, agent));
-            ConfirmedSeals.findFinalConfirmation(history, agent).ifPresent(seals::add);
+            List<Recorded<Sealed>> seals = history.log().listEvents(Sealed.class, agent);
             Optional<String> problem = seals.isEmpty()
                     ? Optional.of("it was never sealed")
                     : findProblem(seals.getFirst(), deadlines.isEmpty());
-            if (problem.isPresent() && !history.isDropped(agent)) {
+            if (problem.isPresent()) {
                 violations.add(new Finding(
                         Reason.QUIET_NOT_OBSERVED,
                         null,
                         "Agent %s has no quiet window: %s.".formatted(agent, problem.get()),
                         seals.stream().map(Recorded::id).toList()));
-            } else if (problem.isEmpty() && deadlines.isEmpty() && !history.isDropped(agent)) {
+            } else if (deadlines.isEmpty()) {
                 closing.findViolation(seals.getFirst()).ifPresent(violations::add);
             }
         }

@@ -1,16 +1,13 @@
 package dev.effectcert.verdict.experiment;
 
-import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
-import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.ProfileStrength;
@@ -23,15 +20,14 @@ import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.text.Messages;
-import dev.effectcert.verdict.timeline.Recorded;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,36 +35,48 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Checks that every workflow was traced and that every required experiment landed. */
+/** Checks that every workflow was traced and that every required experiment landed, by the records of the cells that count. */
 final class CoverageChecker {
     private final RunDescription run;
     private final Map<Experiment, Scenario> scenarios;
     private final int cellCount;
-    private final Map<Class<?>, List<EvidenceRecord>> recordsByType;
-    private final List<Recorded<AgentDropped>> drops;
+    private final Map<Class<?>, List<TaskEvent<Event>>> eventsByType;
+    private final Optional<CellFailure> stop;
 
-    /** Why the engine's cells could not take all jobs. */
-    private record CellFailure(RecordId record, String description) {}
-
-    CoverageChecker(RunDescription run, Map<Experiment, Scenario> scenarios, List<CellEvidence> cells) {
-        this.run = run;
-        this.scenarios = scenarios;
-        cellCount = cells.size();
-        recordsByType = cells.stream()
-                .flatMap(cell -> cell.getRecords().stream())
-                .collect(Collectors.groupingBy(record -> record.event().getClass()));
-        drops = listEvents(AgentDropped.class).stream().distinct().toList();
+    /** Record ids are unique only within a task. */
+    private record TaskEvent<E extends Event>(@Nullable Integer task, RecordId id, E event) {
+        Finding createFinding(Reason reason, String message) {
+            return Finding.createForRun(reason, message, id).withTask(task);
+        }
     }
 
-    boolean isDropped(int agent) {
-        return RunHistory.isDropped(run, drops, agent);
+    /** Why the engine's cells could not take all jobs. */
+    private record CellFailure(TaskEvent<?> record, String description) {}
+
+    CoverageChecker(RunDescription run, Map<Experiment, Scenario> scenarios, CellSelection cells) {
+        this.run = run;
+        this.scenarios = scenarios;
+        cellCount = cells.counted().size() + cells.discarded().size();
+        eventsByType = streamEvents(cells.counted().stream())
+                .collect(Collectors.groupingBy(record -> record.event().getClass()));
+        stop = streamEvents(Stream.concat(
+                        cells.counted().stream(), cells.discarded().stream().filter(cell -> !cell.isLost())))
+                .flatMap(record -> findCellFailure(record).stream())
+                .findFirst();
+    }
+
+    private static Stream<TaskEvent<Event>> streamEvents(Stream<JudgedCell> cells) {
+        return cells.map(JudgedCell::getCell)
+                .flatMap(cell -> cell.getRecords().stream()
+                        .map(record -> new TaskEvent<>(cell.findTaskNumber(), record.id(), record.event())));
     }
 
     /** Maps each planned experiment to whether a pass needs it. */
     Map<Experiment, Boolean> getPlannedExperiments() {
         Map<Experiment, Boolean> planned = new HashMap<>();
-        for (Recorded<ExperimentsPlanned> record : listEvents(ExperimentsPlanned.class)) {
+        for (TaskEvent<ExperimentsPlanned> record : listEvents(ExperimentsPlanned.class)) {
 
             record.event()
                     .experiments()
@@ -85,18 +93,17 @@ final class CoverageChecker {
     }
 
     void checkCoverage(Collection<ExperimentResult> results, Consumer<Finding> findings) {
-        Optional<CellFailure> stop = findCellFailure();
         List<Finding> missingTraces = new ArrayList<>();
         if (run.replay() == null && run.profile().findExperiments().isPresent()) {
-            checkTraces(results, stop, missingTraces::add);
+            checkTraces(results, missingTraces::add);
         }
         missingTraces.forEach(findings);
         if (missingTraces.isEmpty() && results.stream().noneMatch(ExperimentResult::isRequired)) {
-            findings.accept(describeOmission("No experiment was planned.", stop));
+            findings.accept(describeOmission("No experiment was planned."));
         }
         if (missingTraces.isEmpty()) {
             checkFilter(results).ifPresent(findings);
-            checkPoints(results, stop).ifPresent(findings);
+            checkPoints(results).ifPresent(findings);
         }
         if (run.replay() != null || ProfileStrength.isCertifying(run.profile())) {
             ClockCoverage.checkLibrary(results).ifPresent(findings);
@@ -104,30 +111,26 @@ final class CoverageChecker {
         for (ExperimentResult result : results) {
             // The engine need not reach the points of an optional experiment, but noise must not prevent it.
             if (result.isRequired() ? !result.isCovered() : result.lacksUndisturbedAttempt()) {
-                findings.accept(describeMiss(result, stop).withExperiment(result.id()));
+                findings.accept(describeMiss(result).withExperiment(result.id()));
             }
         }
         for (ExperimentResult result : SurvivalCoverage.listMisses(results)) {
-            Finding miss = describeMiss(result, stop);
+            Finding miss = describeMiss(result);
             String message = "On hosts that kept running through the quiet window: " + miss.message();
-            findings.accept(new Finding(miss.reason(), null, message, miss.records()).withExperiment(result.id()));
+            findings.accept(new Finding(miss.reason(), null, message, miss.records())
+                    .withTask(miss.task())
+                    .withExperiment(result.id()));
         }
     }
 
-    private Optional<CellFailure> findCellFailure() {
-        return Stream.concat(
-                        listEvents(CellStopped.class).stream()
-                                .map(stop -> new CellFailure(
-                                        stop.id(),
-                                        "A cell was stopped: "
-                                                + Messages.abbreviateText(
-                                                        stop.event().cause()))),
-                        listEvents(PhaseAbandoned.class).stream()
-                                .map(end -> new CellFailure(
-                                        end.id(),
-                                        "An agent took no further job: "
-                                                + end.event().cause() + ".")))
-                .findFirst();
+    private static Optional<CellFailure> findCellFailure(TaskEvent<Event> record) {
+        return switch (record.event()) {
+            case CellStopped(String cause) ->
+                Optional.of(new CellFailure(record, "A cell was stopped: " + Messages.abbreviateText(cause)));
+            case PhaseAbandoned end ->
+                Optional.of(new CellFailure(record, "An agent took no further job: " + end.cause() + "."));
+            default -> Optional.empty();
+        };
     }
 
     /** The scenarios run under any filter, so a mistyped one would otherwise give a pass. */
@@ -144,7 +147,7 @@ final class CoverageChecker {
     }
 
     /** Every version's planner has a fault for each point of the plain workflow, so this holds for any stored run. */
-    private Optional<Finding> checkPoints(Collection<ExperimentResult> results, Optional<CellFailure> stop) {
+    private Optional<Finding> checkPoints(Collection<ExperimentResult> results) {
         if (run.profile()
                 .findExperiments()
                 .filter(settings -> settings.filter() == null && settings.samplePercent() == 100)
@@ -159,47 +162,43 @@ final class CoverageChecker {
                 .map(experiment -> experiment.injections().getFirst().point())
                 .collect(Collectors.toSet());
         return listEvents(WorkflowTraced.class).stream()
-                .filter(record -> record.getAgent() == 0)
                 .map(record -> record.event().trace())
                 .filter(trace -> trace.base().equals(base))
                 .flatMap(trace -> trace.points().stream())
                 .filter(point -> !faultedPoints.contains(point))
                 .findFirst()
                 .map(point -> describeOmission(
-                        "No experiment was planned %s.".formatted(Messages.abbreviateText(point.describePoint())),
-                        stop));
+                        "No experiment was planned %s.".formatted(Messages.abbreviateText(point.describePoint()))));
     }
 
-    private void checkTraces(
-            Collection<ExperimentResult> results, Optional<CellFailure> stop, Consumer<Finding> findings) {
-        List<Recorded<TracesPlanned>> plans = listEvents(TracesPlanned.class).stream()
-                .filter(plan -> !isDropped(plan.getAgent()))
-                .toList();
-        List<Recorded<WorkflowTraced>> traces = listEvents(WorkflowTraced.class);
+    private void checkTraces(Collection<ExperimentResult> results, Consumer<Finding> findings) {
+        List<TaskEvent<TracesPlanned>> plans = listEvents(TracesPlanned.class);
         if (plans.isEmpty()) {
-            findings.accept(describeOmission("No trace was planned.", stop));
+            findings.accept(describeOmission("No trace was planned."));
         }
-        for (Recorded<TracesPlanned> plan : plans) {
-            for (Experiment base : plan.event().bases()) {
-                if (traces.stream()
-                        .noneMatch(trace -> trace.getAgent() == plan.getAgent()
-                                && trace.event().trace().base().equals(base))) {
-                    checkMissingTrace(base, results, stop).ifPresent(findings);
-                }
-            }
-        }
+        Set<Experiment> tracedBases = listTracedBases();
+        plans.stream()
+                .flatMap(plan -> plan.event().bases().stream())
+                .distinct()
+                .filter(base -> !tracedBases.contains(base))
+                .forEach(base -> checkMissingTrace(base, results).ifPresent(findings));
+    }
+
+    private Set<Experiment> listTracedBases() {
+        return listEvents(WorkflowTraced.class).stream()
+                .map(record -> record.event().trace().base())
+                .collect(Collectors.toSet());
     }
 
     /** A fault whose undisturbed runs gave no trace only costs its pairs, which the certificate states. */
-    private Optional<Finding> checkMissingTrace(
-            Experiment base, Collection<ExperimentResult> results, Optional<CellFailure> stop) {
+    private Optional<Finding> checkMissingTrace(Experiment base, Collection<ExperimentResult> results) {
         String message = "A trace is missing. " + base.describeExperiment();
-        Recorded<TraceFailed> failure = listEvents(TraceFailed.class).stream()
+        TaskEvent<TraceFailed> failure = listEvents(TraceFailed.class).stream()
                 .filter(record -> record.event().base().equals(base))
                 .findFirst()
                 .orElse(null);
         if (failure == null) {
-            return Optional.of(describeOmission(message, stop));
+            return Optional.of(describeOmission(message));
         }
         List<ExperimentAttempt.Status> statuses = results.stream()
                 .filter(result -> result.experiment().equals(base))
@@ -210,55 +209,57 @@ final class CoverageChecker {
         if (!base.injections().isEmpty() && !statuses.isEmpty() && !isDisturbed) {
             return Optional.empty();
         }
-        return Optional.of(Finding.createForRun(
+        return Optional.of(failure.createFinding(
                 isDisturbed ? Reason.EXPERIMENT_DISTURBED : Reason.EXPERIMENT_NOT_LANDED,
-                message + " Cause: " + Messages.abbreviateText(failure.event().cause()),
-                failure.id()));
+                message + " Cause: " + Messages.abbreviateText(failure.event().cause())));
     }
 
     private int countFailedTraces() {
         Set<Experiment> bases = listEvents(TraceFailed.class).stream()
                 .map(failure -> failure.event().base())
                 .collect(Collectors.toCollection(HashSet::new));
-        listEvents(WorkflowTraced.class)
-                .forEach(trace -> bases.remove(trace.event().trace().base()));
+        bases.removeAll(listTracedBases());
         return bases.size();
     }
 
-    private Finding describeMiss(ExperimentResult result, Optional<CellFailure> stop) {
+    private Finding describeMiss(ExperimentResult result) {
         String description = Messages.abbreviateText(result.experiment().describeExperiment());
         List<ExperimentAttempt> attempts = result.attempts().stream()
                 .map(ExperimentResult.CellAttempt::attempt)
                 .toList();
         if (attempts.isEmpty()) {
-            return describeOmission("Experiment %s did not run. %s".formatted(result.id(), description), stop);
+            return describeOmission("Experiment %s did not run. %s".formatted(result.id(), description));
         }
         Optional<ExperimentAttempt> undisturbed = attempts.stream()
                 .filter(attempt -> attempt.status() != ExperimentAttempt.Status.LAB_NOISE)
                 .filter(attempt -> result.isRequired() || result.isDisturbed(attempt))
                 .findFirst();
         Optional<Scenario> scenario = Optional.ofNullable(scenarios.get(result.experiment()));
+        Integer task = result.attempts().getFirst().cell().findTaskNumber();
         Reason engineReason = scenario.isPresent() ? Reason.SCENARIO_NOT_STAGED : Reason.EXPERIMENT_NOT_LANDED;
         return new Finding(
-                undisturbed.isPresent() ? engineReason : Reason.EXPERIMENT_DISTURBED,
-                null,
-                "Experiment %s landed in none of its %s attempts; in one, %s. %s"
-                        .formatted(
-                                result.id()
-                                        + scenario.map(named -> " (scenario " + named.name() + ")")
-                                                .orElse(""),
-                                attempts.size(),
-                                undisturbed.orElse(attempts.getFirst()).cause(),
-                                description),
-                attempts.stream()
-                        .map(attempt -> attempt.records().getFirst().id())
-                        .toList());
+                        undisturbed.isPresent() ? engineReason : Reason.EXPERIMENT_DISTURBED,
+                        null,
+                        "Experiment %s landed in none of its %s attempts; in one, %s. %s"
+                                .formatted(
+                                        result.id()
+                                                + scenario.map(named -> " (scenario " + named.name() + ")")
+                                                        .orElse(""),
+                                        attempts.size(),
+                                        undisturbed.orElse(attempts.getFirst()).cause(),
+                                        description),
+                        result.attempts().stream()
+                                .filter(entry -> Objects.equals(entry.cell().findTaskNumber(), task))
+                                .map(entry ->
+                                        entry.attempt().records().getFirst().id())
+                                .toList())
+                .withTask(task);
     }
 
     /** An omission is the harness's, unless the engine failed in a cell. */
-    private static Finding describeOmission(String message, Optional<CellFailure> stop) {
-        return stop.map(failure -> Finding.createForRun(
-                        Reason.EXPERIMENT_NOT_LANDED, message + " " + failure.description(), failure.record()))
+    private Finding describeOmission(String message) {
+        return stop.map(failure -> failure.record()
+                        .createFinding(Reason.EXPERIMENT_NOT_LANDED, message + " " + failure.description()))
                 .orElseGet(() -> Finding.createForRun(Reason.PLAN_INCOMPLETE, message));
     }
 
@@ -277,7 +278,7 @@ final class CoverageChecker {
                 counter.applyAsInt(result -> !result.isRequired() && result.hasLanded()),
                 counter.applyAsInt(result -> !result.isRequired() && !result.isCovered()),
                 countFailedTraces(),
-                (int) drops.stream().map(Recorded::event).distinct().count(),
+                null,
                 (int) results.stream()
                         .flatMap(result -> result.attempts().stream())
                         .filter(entry -> entry.attempt().needsRetry())
@@ -288,9 +289,9 @@ final class CoverageChecker {
                 ClockCoverage.listClockFaults(results));
     }
 
-    private <E extends Event> List<Recorded<E>> listEvents(Class<E> type) {
-        return recordsByType.getOrDefault(type, List.of()).stream()
-                .map(record -> new Recorded<>(record.id(), record.timeNs(), type.cast(record.event())))
+    private <E extends Event> List<TaskEvent<E>> listEvents(Class<E> type) {
+        return eventsByType.getOrDefault(type, List.of()).stream()
+                .map(record -> new TaskEvent<>(record.task(), record.id(), type.cast(record.event())))
                 .toList();
     }
 }

@@ -10,6 +10,7 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.checker.CellChecker;
+import dev.effectcert.verdict.timeline.AgentActivity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,37 +20,41 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Judges the cells of a run, in parallel, and derives which experiments landed. A pure function of the evidence. */
 public final class ExperimentJudge {
     private ExperimentJudge() {}
 
+    /** Judges every cell of the run {@code source}. */
     public static JudgedCells judgeCells(EvidenceSource source) {
-        return judgeCells(source, CellEvidence.readCells(source));
+        return combineCells(
+                source,
+                source.listTasks().parallelStream()
+                        .flatMap(task -> judgeTask(task, CellEvidence.readCells(task)).stream())
+                        .toList());
     }
 
-    public static JudgedCells judgeCells(EvidenceSource source, List<CellEvidence> cells) {
+    /** Judges {@code cells}, which are those of {@code task}. */
+    public static List<JudgedCell> judgeTask(EvidenceSource task, List<CellEvidence> cells) {
+        Map<Experiment, Scenario> scenarios = task.getPlan().indexScenarios();
+        return cells.parallelStream()
+                .map(cell -> new JudgedCell(cell, AgentActivity.readActivity(task, cell.getAgent()), scenarios))
+                .toList();
+    }
+
+    /** Derives the coverage of the run {@code source} from all its cells. Reads no stream. */
+    public static JudgedCells combineCells(EvidenceSource source, List<JudgedCell> allCells) {
         RunDescription run = source.getRun();
         Map<Experiment, Scenario> scenarios = source.getPlan().indexScenarios();
         if (run.replay() == null && run.profile().findExperiments().isEmpty() && scenarios.isEmpty()) {
             return JudgedCells.NONE;
         }
-        CoverageChecker coverage = new CoverageChecker(run, scenarios, cells);
-        Map<Integer, AgentPauses> pausesByAgent = IntStream.range(0, run.agentCount())
-                .filter(run::isCellAgent)
-                .boxed()
-                .collect(Collectors.toMap(agent -> agent, agent -> AgentPauses.findPauses(source, agent)));
-        List<JudgedCell> judged = cells.parallelStream()
-                .map(cell -> new JudgedCell(
-                        cell,
-                        coverage.isDropped(cell.getAgent()),
-                        pausesByAgent.getOrDefault(cell.getAgent(), AgentPauses.NONE),
-                        scenarios))
-                .toList();
-        List<JudgedCells.RowFinding> findings = judged.stream()
-                .flatMap(cell -> cell.getFindings().stream())
+        CellSelection selection = CellSelection.selectCells(allCells);
+        List<JudgedCell> judged = selection.counted();
+        CoverageChecker coverage = new CoverageChecker(run, scenarios, selection);
+        List<JudgedCells.RowFinding> findings = selection
+                .streamCountedFindings()
                 .sorted(Comparator.comparingInt(JudgedCell.RankedFinding::complexity)
                         .thenComparing(
                                 ranked -> ranked.experiment().orElse(null),
@@ -58,14 +63,14 @@ public final class ExperimentJudge {
                 .collect(Collectors.toCollection(ArrayList::new));
 
         SortedMap<String, ExperimentResult> results =
-                collectResults(coverage.getPlannedExperiments(), judged, findings);
+                collectResults(coverage.getPlannedExperiments(), selection, findings);
         coverage.checkCoverage(
                 results.values(),
                 finding -> findings.add(new JudgedCells.RowFinding(Requirement.SINGLE_EFFECT, finding)));
         checkDeclarations(run.manifest(), scenarios, judged)
                 .forEach(finding -> findings.add(new JudgedCells.RowFinding(Requirement.SINGLE_EFFECT, finding)));
         return new JudgedCells(
-                cells,
+                allCells.stream().map(JudgedCell::getCell).toList(),
                 results,
                 findings,
                 new TreeMap<>(judged.stream()
@@ -76,7 +81,8 @@ public final class ExperimentJudge {
                         .map(JudgedCell::getChecker)
                         .mapToLong(CellChecker::countAbandonedSteps)
                         .sum(),
-                coverage.countExperiments(results.values()));
+                coverage.countExperiments(results.values()),
+                selection.describeDiscarded());
     }
 
     private static Stream<Finding> checkDeclarations(
@@ -92,10 +98,10 @@ public final class ExperimentJudge {
     }
 
     private static SortedMap<String, ExperimentResult> collectResults(
-            Map<Experiment, Boolean> planned, List<JudgedCell> cells, List<JudgedCells.RowFinding> findings) {
+            Map<Experiment, Boolean> planned, CellSelection cells, List<JudgedCells.RowFinding> findings) {
         Map<Experiment, List<ExperimentResult.CellAttempt>> attempts = new HashMap<>();
         planned.keySet().forEach(experiment -> attempts.put(experiment, new ArrayList<>()));
-        for (JudgedCell cell : cells) {
+        for (JudgedCell cell : cells.counted()) {
             for (ExperimentAttempt attempt : cell.getAttempts()) {
                 attempts.computeIfAbsent(attempt.experiment(), _ -> new ArrayList<>())
                         .add(new ExperimentResult.CellAttempt(cell.getCell(), attempt));
@@ -105,6 +111,12 @@ public final class ExperimentJudge {
                 .map(JudgedCells.RowFinding::finding)
                 .sorted(Comparator.comparing(Finding::reason))
                 .collect(Collectors.groupingBy(finding -> Objects.requireNonNullElse(finding.experiment(), "")));
+        // A finding of a discarded cell can be replayed, even if no other cell has planned its experiment.
+        cells.discarded().stream()
+                .flatMap(cell -> cell.getAttempts().stream())
+                .map(ExperimentAttempt::experiment)
+                .filter(experiment -> findingsById.containsKey(experiment.computeId()))
+                .forEach(experiment -> attempts.putIfAbsent(experiment, List.of()));
         SortedMap<String, ExperimentResult> results = new TreeMap<>();
         attempts.forEach((experiment, ownAttempts) -> {
             String id = experiment.computeId();

@@ -3,6 +3,7 @@ package dev.effectcert.verdict.experiment;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
@@ -15,8 +16,14 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.checker.CellChecker;
+import dev.effectcert.verdict.result.ResultTable;
+import dev.effectcert.verdict.result.Retention;
+import dev.effectcert.verdict.text.Messages;
+import dev.effectcert.verdict.timeline.AgentActivity;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,30 +40,35 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** The attempts and the findings of one cell. Immutable once constructed. */
-final class JudgedCell {
+public final class JudgedCell {
     /**
      * A finding that names its cell and its experiment.
      *
      * @param complexity the number of faults that may have contributed to it; highest if no experiment reproduces it
+     * @param retention what it counts for if other cells repeat this one's work
      */
-    record RankedFinding(Requirement requirement, Finding finding, int complexity, Optional<Experiment> experiment) {}
+    record RankedFinding(
+            Requirement requirement,
+            Finding finding,
+            int complexity,
+            Optional<Experiment> experiment,
+            Retention retention) {}
 
     private final CellEvidence cell;
-    private final boolean isAgentDropped;
+    private final AgentActivity activity;
     private final NavigableMap<RecordId, ExperimentAttempt> attemptsByStart = new TreeMap<>();
     private final Map<Integer, RecordId> declarationsByWorkflow = new HashMap<>();
     private final Map<RecordId, RecordId> senderStartsByAttempt = new HashMap<>();
     private final NavigableSet<RecordId> deploymentResets = new TreeSet<>();
     private final List<RankedFinding> findings = new ArrayList<>();
+    private final List<Finding> pausedRepeats = new ArrayList<>();
     private final CellChecker checker;
     private final Map<Experiment, Scenario> scenarios;
 
-    /** {@code agentPauses} is {@link AgentPauses#NONE} unless the cell's agent holds only cells. */
-    JudgedCell(
-            CellEvidence cell, boolean isAgentDropped, AgentPauses agentPauses, Map<Experiment, Scenario> scenarios) {
+    JudgedCell(CellEvidence cell, AgentActivity activity, Map<Experiment, Scenario> scenarios) {
         this.scenarios = scenarios;
         this.cell = cell;
-        this.isAgentDropped = isAgentDropped;
+        this.activity = activity;
         ExperimentAttempt.listAttempts(cell.getRecords(), cell.getPlan().getStallThreshold())
                 .forEach(attempt ->
                         attemptsByStart.put(attempt.records().getFirst().id(), attempt));
@@ -75,20 +87,61 @@ final class JudgedCell {
             }
         }
         checker = new CellChecker(cell);
-        CellAgentFindings resolver = new CellAgentFindings(cell, isAgentDropped, attemptsByStart.values(), agentPauses);
-        checker.runCheckers(
-                this::isScenarioStep,
-                (requirement, finding) -> resolver.resolveFinding(requirement, finding)
-                        .ifPresent(resolved -> addFinding(requirement, resolved)));
+        checker.runCheckers(this::isScenarioStep, this::addFinding);
     }
 
-    CellEvidence getCell() {
+    public CellEvidence getCell() {
         return cell;
     }
 
-    /** The attempts of a dropped agent had no quiet window, so none of them counts. */
     Collection<ExperimentAttempt> getAttempts() {
-        return isAgentDropped ? List.of() : attemptsByStart.values();
+        return attemptsByStart.values();
+    }
+
+    public boolean isLost() {
+        return activity.isLost();
+    }
+
+    /** Returns whether the cell had a full quiet window, and nothing but the engine can have caused its findings. */
+    public boolean givesCoverage() {
+        if (isLost() || findStop().isPresent()) {
+            return false;
+        }
+        boolean hasLongStall = checker.hasLongStall();
+        return findings.stream()
+                .noneMatch(ranked -> ranked.retention() != Retention.COUNTED
+                        && ResultTable.isDisturbance(ranked.finding().reason(), hasLongStall));
+    }
+
+    /** Returns the failure of a process that stopped the cell. It names the last experiment, if one had started. */
+    Optional<Finding> findStop() {
+        return cell.getRecords().stream()
+                .flatMap(record -> record.event() instanceof CellStopped(String cause)
+                        ? Stream.of(Finding.createForRun(
+                                        Reason.NEVER_QUIET,
+                                        "A process failed: " + Messages.abbreviateText(cause),
+                                        record.id())
+                                .withCell(
+                                        cell.getCell(),
+                                        findLastStarted(record.id())
+                                                .map(attempt ->
+                                                        attempt.experiment().computeId())
+                                                .orElse(null)))
+                        : Stream.empty())
+                .findFirst();
+    }
+
+    /** Lists the findings that count even if other cells repeat this one's work. */
+    public List<JudgedCells.RowFinding> listLastingFindings() {
+        return findings.stream()
+                .filter(ranked -> ranked.retention() == Retention.COUNTED)
+                .map(ranked -> new JudgedCells.RowFinding(ranked.requirement(), ranked.finding()))
+                .toList();
+    }
+
+    /** The verdict only lists these, since the harness ended their leases. */
+    List<Finding> getPausedRepeats() {
+        return pausedRepeats;
     }
 
     List<RankedFinding> getFindings() {
@@ -100,10 +153,9 @@ final class JudgedCell {
     }
 
     private boolean isScenarioStep(int step) {
-        return !isAgentDropped
-                && findDeclarer(findDeclaration(step))
-                        .map(attempt -> scenarios.get(attempt.experiment()))
-                        .isPresent();
+        return findDeclarer(findDeclaration(step))
+                .map(attempt -> scenarios.get(attempt.experiment()))
+                .isPresent();
     }
 
     private Optional<ExperimentAttempt> findDeclarer(RecordId declaration) {
@@ -116,17 +168,49 @@ final class JudgedCell {
                 cell.getPlan().getWorkflowOfStep(step).index()));
     }
 
+    private void addFinding(Requirement requirement, Finding finding) {
+        Integer step = finding.step();
+        RankedFinding ranked = rankFinding(requirement, finding, classifyFinding(finding));
+        if (step != null
+                && finding.reason() == Reason.REPEAT_DURING_LAB_NOISE
+                && new PausedRepeats(cell, getAttempts(), activity).followsPause(step, findDeclarationNs(step))) {
+            pausedRepeats.add(ranked.finding());
+        } else {
+            findings.add(ranked);
+        }
+    }
+
+    private Retention classifyFinding(Finding finding) {
+        if (!isLost() && finding.reason().getStatus() == Status.UNMET) {
+            return Retention.COUNTED;
+        }
+        return Retention.classifyFinding(finding, () -> {
+            int step = Objects.requireNonNull(finding.step());
+            return !isLost()
+                    || new RecordedExcuses(cell, getAttempts(), activity).areComplete(step, findDeclarationNs(step));
+        });
+    }
+
+    private long findDeclarationNs(int step) {
+        RecordId declaration = findDeclaration(step);
+        return cell.getRecords().stream()
+                .filter(record -> record.id().equals(declaration))
+                .findFirst()
+                .orElseThrow()
+                .timeNs();
+    }
+
     /**
      * A finding belongs to the experiment that restarted its sender, or else to the one that declared its workflow.
      * If there is none, as for the fault-free workflow
      * between two experiments, it belongs to the last one that had started by its latest record. If that workflow was
      * submitted again after its completion, only a whole run reproduces the finding.
      */
-    private void addFinding(Requirement requirement, Finding finding) {
+    private RankedFinding rankFinding(Requirement requirement, Finding finding, Retention retention) {
         Integer step = finding.step();
         if (step == null) {
-            findings.add(new RankedFinding(requirement, finding.withCell(cell.getCell(), null), 0, Optional.empty()));
-            return;
+            return new RankedFinding(
+                    requirement, finding.withCell(cell.getCell(), null), 0, Optional.empty(), retention);
         }
         RecordId declaration = findDeclaration(step);
         RecordId latest =
@@ -140,7 +224,7 @@ final class JudgedCell {
                 : findRestarter(declaration, latest).or(() -> declarer).or(() -> findLastStarted(latest));
         String experiment =
                 cause.map(attempt -> attempt.experiment().computeId()).orElse(null);
-        findings.add(new RankedFinding(
+        return new RankedFinding(
                 requirement,
                 declarer.filter(attempt -> attempt.experiment().computeId().equals(experiment))
                         .map(attempt -> scenarios.get(attempt.experiment()))
@@ -150,7 +234,8 @@ final class JudgedCell {
                 declarer.isEmpty() || isRestartedBetweenExperiments(declaration, latest)
                         ? Integer.MAX_VALUE
                         : faultCount,
-                declarer.map(ExperimentAttempt::experiment)));
+                declarer.map(ExperimentAttempt::experiment),
+                retention);
     }
 
     /**

@@ -10,10 +10,10 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
-import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.verdict.timeline.AgentActivity;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Tells whether every excuse that a repeat on a dropped agent can have is on record. Most are recorded only when they end. */
+/** Tells whether every excuse that a repeat in a cell of a lost task can have is on record. Most are recorded only when they end. */
 final class RecordedExcuses {
     private final CellEvidence cell;
     private final Collection<ExperimentAttempt> attempts;
@@ -31,23 +31,23 @@ final class RecordedExcuses {
     /** Those that the agent outlived, without a gap, by the time that its probes take to record a stall that has ended. */
     private final List<EvidenceRecord> records;
 
-    /** Takes the {@link AgentPauses#gaplessEndNs} of the agent of {@code cell}. */
-    RecordedExcuses(CellEvidence cell, Collection<ExperimentAttempt> attempts, long gaplessEndNs) {
+    RecordedExcuses(CellEvidence cell, Collection<ExperimentAttempt> attempts, AgentActivity activity) {
         this.cell = cell;
         this.attempts = attempts;
-        // A failure of the harness can be a fault without a record.
-        endNs = cell.getRecords().stream()
-                        .filter(record -> record.event() instanceof HarnessFailed)
-                        .mapToLong(EvidenceRecord::timeNs)
-                        .reduce(gaplessEndNs, Math::min)
-                - cell.getPlan().getStallThreshold().toNanos();
+        endNs = activity.completeUntilNs() - cell.getPlan().getStallThreshold().toNanos();
         records = cell.getRecords().stream()
                 .filter(record -> record.timeNs() <= endNs)
                 .toList();
     }
 
-    /** Takes the first attempt of each execution of {@code step}, whose workflow was declared at {@code declarationNs}. */
-    boolean areComplete(int step, long declarationNs, List<EvidenceRecord> effects) {
+    /** The workflow of {@code step} was declared at {@code declarationNs}. */
+    boolean areComplete(int step, long declarationNs) {
+        List<EvidenceRecord> effects = cell.getRecords().stream()
+                .filter(record -> record.event() instanceof Attempt attempt && attempt.step() == step)
+                .toList();
+        if (effects.isEmpty()) {
+            return false;
+        }
         long repeatNs = effects.getLast().timeNs();
         Set<Sender> executors = findPossibleExecutors(step, effects);
         // A disk stall gets its first record up to 1.5 stall thresholds after it began.

@@ -15,21 +15,29 @@ final class SurvivalCoverage {
     static List<ExperimentResult> listMisses(Collection<ExperimentResult> results) {
         Map<Integer, HostSurvival> survivalByCell = new HashMap<>();
         return results.stream()
-                .filter(result -> result.hasLanded() && SurvivedFaults.containsExperiment(result.experiment()))
-                .map(result -> new ExperimentResult(
-                        result.id(),
-                        result.experiment(),
-                        result.isRequired(),
-                        result.attempts().stream()
-                                .filter(entry -> !survivalByCell
-                                        .computeIfAbsent(
-                                                entry.cell().getCell(),
-                                                _ -> new HostSurvival(
-                                                        entry.cell().getRecords()))
-                                        .isErased(entry.attempt()))
-                                .toList(),
-                        result.findings()))
+                .filter(SurvivalCoverage::needsSurvival)
+                .map(result -> removeErasedAttempts(result, survivalByCell))
                 .filter(result -> result.isRequired() ? !result.isCovered() : result.lacksUndisturbedAttempt())
                 .toList();
+    }
+
+    static boolean needsSurvival(ExperimentResult result) {
+        return result.hasLanded() && SurvivedFaults.containsExperiment(result.experiment());
+    }
+
+    /** {@code survivalByCell} is a cache. */
+    static ExperimentResult removeErasedAttempts(ExperimentResult result, Map<Integer, HostSurvival> survivalByCell) {
+        return new ExperimentResult(
+                result.id(),
+                result.experiment(),
+                result.isRequired(),
+                result.attempts().stream()
+                        .filter(entry -> !survivalByCell
+                                .computeIfAbsent(
+                                        entry.cell().getCell(),
+                                        _ -> new HostSurvival(entry.cell().getRecords()))
+                                .isErased(entry.attempt()))
+                        .toList(),
+                result.findings());
     }
 }

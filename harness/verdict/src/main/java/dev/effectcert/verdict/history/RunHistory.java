@@ -3,7 +3,6 @@ package dev.effectcert.verdict.history;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.LinkEvent.ClaimRaced;
-import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
@@ -17,7 +16,6 @@ import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Incarnations;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -70,18 +68,6 @@ public record RunHistory(
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {
         return IntStream.range(workflow.firstStep(), workflow.firstStep() + workflow.stepCount());
-    }
-
-    /** Returns whether {@code agent} held only cells, and the others took over its experiments. */
-    public boolean isDropped(int agent) {
-        return isDropped(run, log.listEvents(AgentDropped.class), agent);
-    }
-
-    /** Of {@code drops}, only the records of agent 0 count. */
-    public static boolean isDropped(RunDescription run, List<Recorded<AgentDropped>> drops, int agent) {
-        return run.isCellAgent(agent)
-                && drops.stream()
-                        .anyMatch(drop -> drop.getAgent() == 0 && drop.event().agent() == agent);
     }
 
     /** Returns the record that shows the workflow of {@code step} complete. */

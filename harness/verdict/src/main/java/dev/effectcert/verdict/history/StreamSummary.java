@@ -146,6 +146,16 @@ public final class StreamSummary {
         return defects.stream().sorted().toList();
     }
 
+    /** Returns whether a stream was fenced before its writer had closed it. */
+    public boolean hasUnclosedStream() {
+        return defects.stream().anyMatch(EvidenceSource::isUnclosed);
+    }
+
+    /** Returns whether a stream may lack a record that was acknowledged. */
+    public boolean hasDamagedStream() {
+        return !defects.stream().allMatch(EvidenceSource::isUnclosed);
+    }
+
     /** Returns the sequences of the records of {@code agent} that were read. */
     public BitSet getSequences(int agent) {
         return sequencesByAgent.getBits(agent);

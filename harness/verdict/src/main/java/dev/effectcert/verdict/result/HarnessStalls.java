@@ -18,27 +18,23 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Finds a stall of the harness that can have expired one of its own waits for the engine. */
-final class HarnessStalls {
+public final class HarnessStalls {
     private record Stall(Recorded<?> record, String action, long durationNs) {}
 
     private HarnessStalls() {}
 
-    static Optional<Finding> findLongStall(RunHistory history) {
+    public static Optional<Finding> findLongStall(RunHistory history) {
         long shortestWaitNs = Collections.min(List.of(
                         history.run().profile().windows().barrierTimeout(),
                         history.plan().getProgressTimeout(),
                         history.plan().getDrainDeadline()))
                 .toNanos();
-        // No finding of a dropped agent can block the run.
-        List<Recorded<StartFailed>> failedStarts = history.log().listEvents(StartFailed.class).stream()
-                .filter(start -> !history.isDropped(start.getAgent()))
-                .toList();
+        List<Recorded<StartFailed>> failedStarts = history.log().listEvents(StartFailed.class);
         return Stream.of(
                         streamStalls(history, WitnessStalled.class, "waited for the witness"),
                         streamStalls(history, AgentStalled.class, "stalled"),
                         streamStalls(history, DiskStalled.class, "waited for its disk"))
                 .flatMap(stalls -> stalls)
-                .filter(stall -> !history.isDropped(stall.record().getAgent()))
                 .filter(stall -> stall.durationNs() >= shortestWaitNs
                         || failedStarts.stream().anyMatch(start -> disturbsStart(history, stall, start)))
                 .findFirst()

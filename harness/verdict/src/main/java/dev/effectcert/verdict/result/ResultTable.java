@@ -25,9 +25,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a verdict while it is judged. It applies the rules that hold for every checker: what unsound evidence
+ * The rows of one task while it is judged. Those of the main task then absorb the findings of the others. It applies the rules that hold for every checker: what unsound evidence
  * voids, what an abandoned run excuses, and that an unfinished row is never met. The judging thread owns it.
  */
 public final class ResultTable {
@@ -46,8 +47,12 @@ public final class ResultTable {
     /** The omissions that are the engine's doing once an agent has abandoned a phase. */
     private static final Set<Reason> OMISSIONS = Set.of(Reason.PLAN_INCOMPLETE, Reason.QUIET_NOT_OBSERVED);
 
+    /** A row has at most one finding with each of these reasons. */
+    private static final Set<Reason> OMISSION_CAUSES =
+            Set.of(Reason.LIMIT_EXCEEDED, Reason.ENGINE_NOT_STARTED, Reason.RUN_ABANDONED, Reason.WORK_SKIPPED);
+
     /** The blocking reasons that no stall of the harness can cause. */
-    private static final Set<Reason> INDEPENDENT_OF_STALLS = Set.of(
+    public static final Set<Reason> INDEPENDENT_OF_STALLS = Set.of(
             Reason.LIMIT_EXCEEDED,
             Reason.INVALID_REQUEST,
             Reason.PAYLOAD_ALTERED,
@@ -69,26 +74,33 @@ public final class ResultTable {
     private final Set<Requirement> finishedRows = EnumSet.noneOf(Requirement.class);
     private final FindingListener listener;
     private final Map<Requirement, Reason> inapplicableReasons = new EnumMap<>(Requirement.class);
-    private final Optional<Finding> abandonment;
-    private final Optional<Finding> skippedWork;
+    private final @Nullable Integer task;
+    private final boolean hasUnclosedStream;
+    private Optional<Finding> abandonment;
+    private Optional<Finding> skippedWork;
     /** The agent killed the engine, which voids the findings that rest on absence, as lost evidence does. */
-    private final Optional<Finding> exceededLimit;
+    private Optional<Finding> exceededLimit;
 
-    private final Optional<Finding> harnessStall;
+    private Optional<Finding> harnessStall;
 
     public ResultTable(RunHistory history, FindingListener listener) {
         this.listener = listener;
-        harnessStall = HarnessStalls.findLongStall(history);
+        task = history.run().findTaskNumber();
+        hasUnclosedStream = history.streams().hasUnclosedStream();
+        harnessStall = HarnessStalls.findLongStall(history).map(this::addTask);
         exceededLimit = history.log().listEvents(LimitExceeded.class).stream()
                 .findFirst()
-                .map(ResultTable::describeLimit);
+                .map(ResultTable::describeLimit)
+                .map(this::addTask);
         abandonment = history.log().listEvents(PhaseAbandoned.class).stream()
                 .min(Comparator.comparing(record -> record.event().phase()))
-                .map(ResultTable::describeAbandonment);
+                .map(ResultTable::describeAbandonment)
+                .map(this::addTask);
         skippedWork = history.log().listEvents(RemainingWorkSkipped.class).stream()
                 .findFirst()
                 .map(record -> Finding.createForRun(
-                        Reason.WORK_SKIPPED, "The requirement was tested only in part.", record.id()));
+                        Reason.WORK_SKIPPED, "The requirement was tested only in part.", record.id()))
+                .map(this::addTask);
         for (Requirement requirement : Requirement.values()) {
             if (isApplicable(requirement, history.run())) {
                 rows.put(requirement, new FindingCollector());
@@ -110,12 +122,59 @@ public final class ResultTable {
                 .orElse(true);
     }
 
-    /** A replay shows too little to meet the rows that it omits, but a finding of its cell counts in any row. */
-    public void addCellFinding(Requirement requirement, Finding finding) {
+    /** Adds a finding that its own task has resolved. A replay shows too little to meet the rows that it omits, but a finding counts in any row. */
+    public void addResolvedFinding(Requirement requirement, Finding finding) {
         if (inapplicableReasons.remove(requirement, Reason.NOT_REPLAYED)) {
             rows.put(requirement, new FindingCollector());
         }
-        runCheck(requirement, findings -> findings.accept(finding));
+        if (rows.containsKey(requirement)
+                && !(OMISSION_CAUSES.contains(finding.reason())
+                        && getRow(requirement).hasReason(finding.reason()))) {
+            publishFinding(requirement, finding);
+        }
+    }
+
+    /** Takes over what makes {@code other}, the table of another task, end the whole run early. */
+    public void adoptOmissionCauses(ResultTable other) {
+        exceededLimit = exceededLimit.or(() -> other.exceededLimit);
+        skippedWork = skippedWork.or(() -> other.skippedWork);
+    }
+
+    /** Takes over a long stall of the harness from {@code other}, the table of a task whose failure it may have caused. */
+    public void adoptStall(ResultTable other) {
+        harnessStall = harnessStall.or(() -> other.harnessStall);
+    }
+
+    /** Returns whether the harness may have caused a finding so far, which another attempt at the task would then lack. */
+    public boolean isDisturbed() {
+        return Stream.concat(abandonment.stream(), rows.values().stream().flatMap(row -> row.listFindings().stream()))
+                .anyMatch(finding -> isDisturbance(finding.reason(), harnessStall.isPresent()));
+    }
+
+    /** Returns whether {@code reason} shows that the harness fell short, or may show only that. */
+    public static boolean isDisturbance(Reason reason, boolean hasLongStall) {
+        return OMISSIONS.contains(reason)
+                || reason == Reason.CONTROL_RACE_MISSED
+                || (hasLongStall && dependsOnStalls(reason));
+    }
+
+    private static boolean dependsOnStalls(Reason reason) {
+        return reason.getStatus() == Status.UNOBSERVABLE && !INDEPENDENT_OF_STALLS.contains(reason);
+    }
+
+    /** Passes {@code consumer} the findings that the rows have kept. */
+    public void listFindings(FindingListener consumer) {
+        rows.forEach((requirement, row) ->
+                row.listFindings().forEach(finding -> consumer.acceptFinding(requirement, finding)));
+    }
+
+    /** Names this task in {@code finding}, unless that belongs to a cell or an experiment, or cites nothing. */
+    public Finding addTask(Finding finding) {
+        return finding.cell() == null
+                        && finding.experiment() == null
+                        && (finding.step() != null || !finding.records().isEmpty())
+                ? finding.withTask(task)
+                : finding;
     }
 
     /** Makes the row of a declared capability inapplicable. */
@@ -162,7 +221,8 @@ public final class ResultTable {
     public void runCheck(Requirement requirement, Consumer<Consumer<Finding>> check) {
         if (rows.containsKey(requirement)) {
             try {
-                check.accept(finding -> addFinding(requirement, finding));
+                check.accept(finding -> resolveFinding(requirement, addTask(finding))
+                        .ifPresent(resolved -> addResolvedFinding(requirement, resolved)));
             } catch (RuntimeException e) {
                 addOnce(requirement, describeFailure(e.toString()));
             }
@@ -243,8 +303,7 @@ public final class ResultTable {
                     Finding.createForRun(
                             Reason.EVIDENCE_INCOMPLETE, "Findings that rest on the absence of a record are void."));
         }
-        Reason reason = getRow(requirement).getReason();
-        if (reason.getStatus() == Status.UNOBSERVABLE && !INDEPENDENT_OF_STALLS.contains(reason)) {
+        if (dependsOnStalls(getRow(requirement).getReason())) {
             harnessStall.ifPresent(finding -> addOnce(requirement, finding));
         }
         return getRow(requirement).createResult(requirement);
@@ -260,15 +319,15 @@ public final class ResultTable {
                 && !getRow(Requirement.EVIDENCE_COMPLETE).hasReason(Reason.CANARY_INFLATED);
     }
 
-    private void addFinding(Requirement requirement, Finding finding) {
+    /** Returns what {@code finding} counts as, given this task's evidence: itself, the cause of an omission, or nothing. */
+    public Optional<Finding> resolveFinding(Requirement requirement, Finding finding) {
         Optional<Finding> omissionCause = exceededLimit.or(() -> abandonment).or(() -> skippedWork);
-        boolean isAbsenceVoid = lacksEvidence(requirement)
-                || (exceededLimit.isPresent() && requirement != Requirement.EVIDENCE_COMPLETE);
         if (omissionCause.isPresent() && OMISSIONS.contains(finding.reason())) {
-            addOnce(requirement, omissionCause.get());
-        } else if (!isAbsenceVoid || isIrrefutable(finding)) {
-            publishFinding(requirement, finding);
+            return omissionCause;
         }
+        boolean isAbsenceVoid = lacksEvidence(requirement)
+                || ((exceededLimit.isPresent() || hasUnclosedStream) && requirement != Requirement.EVIDENCE_COMPLETE);
+        return Optional.of(finding).filter(_ -> !isAbsenceVoid || isIrrefutable(finding));
     }
 
     private void addOnce(Requirement requirement, Finding finding) {

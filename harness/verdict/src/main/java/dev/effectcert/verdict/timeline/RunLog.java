@@ -1,13 +1,10 @@
 package dev.effectcert.verdict.timeline;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
-import dev.effectcert.evidence.event.RunEvent.AgentDropped;
-import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
@@ -42,22 +39,10 @@ public final class RunLog {
                         .add(record);
             }
         }
-        removeInterruptedQuietPhases();
         listEvents(WorkflowSubmitted.class)
                 .forEach(record -> submissions.putIfAbsent(record.event().workflow(), record));
         listEvents(WorkflowCompleted.class)
                 .forEach(record -> completions.putIfAbsent(record.event().workflow(), record));
-    }
-
-    /** An agent leaves the quiet phase again when it takes over the experiments of another. */
-    private void removeInterruptedQuietPhases() {
-        List<EvidenceRecord> starts = recordsByType.computeIfAbsent(PhaseStarted.class, _ -> new ArrayList<>());
-        Map<Integer, EvidenceRecord> lastStartsByAgent = new HashMap<>();
-        starts.forEach(start -> lastStartsByAgent.put(start.id().agent(), start));
-        if (recordsByType.containsKey(AgentDropped.class)) {
-            starts.removeIf(start ->
-                    start.event().equals(new PhaseStarted(Phase.QUIET)) && !lastStartsByAgent.containsValue(start));
-        }
     }
 
     public List<EvidenceRecord> getRecords() {

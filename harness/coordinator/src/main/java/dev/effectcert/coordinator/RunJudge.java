@@ -1,0 +1,218 @@
+package dev.effectcert.coordinator;
+
+import dev.effectcert.agent.api.task.WorkReport;
+import dev.effectcert.coordinator.task.TaskRecord;
+import dev.effectcert.coordinator.task.WorkResult;
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.bundle.BundleWriter;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.ItemResult;
+import dev.effectcert.verdict.Judge;
+import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.task.JudgedTask;
+import dev.effectcert.witness.WitnessClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Exports and judges the tasks of one run as they end, so that its verdict only has to combine them. Thread-safe. */
+public final class RunJudge implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RunJudge.class);
+    private static final Duration PREFETCH_INTERVAL = Duration.ofSeconds(1);
+    // A prefetch competes with the engine, so it is followed by a pause of this many times its duration.
+    private static final int PAUSE_FACTOR = 3;
+    // About 50 times what the largest profile needs.
+    private static final Duration JUDGMENT_TIMEOUT = Duration.ofMinutes(30);
+
+    private final WitnessClient witness;
+    private final BundleWriter writer;
+    private final Duration outageTimeout;
+    private final Map<Integer, TaskExporter> exporters = new ConcurrentHashMap<>();
+    private final Map<String, JudgedTask> judgmentsByTaskRunId = new ConcurrentHashMap<>();
+    private final AtomicReference<Finding> violation = new AtomicReference<>();
+    private final ExecutorService prefetcher = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("evidence-prefetch").daemon().factory());
+    private Future<?> lastPrefetch = CompletableFuture.completedFuture(null);
+    private volatile long nextPrefetchNs = System.nanoTime();
+    private volatile boolean hasProvisionalJudge = true;
+    private volatile boolean isHopeless;
+
+    public RunJudge(
+            WitnessClient witness, RunDescription run, Plan plan, Path outputDirectory, Duration outageTimeout) {
+        this.witness = witness;
+        this.outageTimeout = outageTimeout;
+        writer = new BundleWriter(outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY), run, plan.encodeSchedule());
+    }
+
+    /**
+     * Makes the witness refuse further records of {@code task}, and returns the seals of its streams. Blocks, and is idempotent.
+     *
+     * @throws IOException if a shard has no majority for {@code outageTimeout}
+     */
+    public List<StreamSeal> fenceStreams(TaskRecord task) throws IOException, InterruptedException {
+        RunDescription run = getExporter(task).getRun();
+        List<Callable<StreamSeal>> recoveries = run.listStreams().stream()
+                .<Callable<StreamSeal>>map(stream -> () -> witness.recoverStream(run.runId(), stream, outageTimeout))
+                .toList();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<StreamSeal> seals = new ArrayList<>();
+            for (Future<StreamSeal> seal : executor.invokeAll(recoveries)) {
+                seals.add(seal.get());
+            }
+            return seals;
+        } catch (ExecutionException e) {
+            throw new IOException("cannot fence the streams of " + run.runId() + ": " + e.getCause(), e);
+        }
+    }
+
+    /** Exports and judges {@code fencedTask}, and returns one result for each of its attempts. Blocks. */
+    public List<WorkResult> judgeTask(TaskRecord fencedTask) throws IOException, InterruptedException {
+        Bundle evidence = getExporter(fencedTask).exportSealed(fencedTask.seals(), outageTimeout);
+        JudgedTask judged = evidence.isExportedInFull() ? runJudgment(evidence) : null;
+        if (judged == null) {
+            // No other task can make up for this one, so judgeRun tries it again.
+            return Collections.nCopies(fencedTask.attempts().size(), WorkResult.BLOCKED);
+        }
+        List<WorkResult> results = fencedTask.attempts().stream()
+                .map(attempt -> convertResult(judged.evaluateItem(attempt.item().id()), attempt.report()))
+                .toList();
+        judged.findViolation().ifPresent(this::noteViolation);
+        if (judged.hasEngineFailed()) {
+            isHopeless = true;
+        }
+        judgmentsByTaskRunId.put(evidence.getRun().runId(), judged);
+        return results;
+    }
+
+    /** Writes the bundle of {@code fencedTasks}, which are all the tasks of the run. Blocks. */
+    public Bundle exportEvidence(Collection<TaskRecord> fencedTasks) throws IOException {
+        List<Bundle> tasks = new ArrayList<>();
+        for (TaskRecord task : fencedTasks) {
+            tasks.add(getExporter(task).exportSealed(task.seals(), outageTimeout));
+        }
+        return writer.writeTasks(tasks);
+    }
+
+    /** Judges those tasks of {@code evidence} that {@link #judgeTask} has not, and combines all. The caller limits its time. */
+    public Verdict judgeRun(Bundle evidence) {
+        return Judge.combineTasks(
+                new HeapLimitedEvidence(evidence),
+                task -> Objects.requireNonNullElseGet(
+                        judgmentsByTaskRunId.remove(task.getRun().runId()), () -> Judge.judgeTask(task)));
+    }
+
+    /** Starts a prefetch of the working {@code tasks} if one is due, and returns the first violation so far. Does not block. */
+    public synchronized Optional<Finding> followTasks(Collection<TaskRecord> tasks) {
+        if (lastPrefetch.isDone() && System.nanoTime() - nextPrefetchNs >= 0 && !prefetcher.isShutdown()) {
+            List<TaskRecord> workingTasks = tasks.stream()
+                    .filter(task -> task.state().compareTo(TaskRecord.State.DRAINING) <= 0)
+                    .toList();
+            lastPrefetch = prefetcher.submit(() -> prefetchTasks(workingTasks));
+        }
+        return Optional.ofNullable(violation.get());
+    }
+
+    public void disableProvisionalJudge() {
+        hasProvisionalJudge = false;
+        exporters.values().forEach(TaskExporter::disableProvisionalJudge);
+    }
+
+    /** Returns whether a judged task shows that the engine does not start or has exceeded a limit. */
+    public boolean isHopeless() {
+        return isHopeless;
+    }
+
+    /** No prefetch writes a file after this returns. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            prefetcher.shutdownNow();
+        }
+        prefetcher.close();
+    }
+
+    private TaskExporter getExporter(TaskRecord task) {
+        TaskExporter exporter = exporters.computeIfAbsent(
+                task.id().number(),
+                number -> new TaskExporter(
+                        witness,
+                        writer.createTaskWriter(
+                                number,
+                                task.members().size(),
+                                task.attempts().getFirst().item().needsMachines())));
+        if (!hasProvisionalJudge) {
+            exporter.disableProvisionalJudge();
+        }
+        return exporter;
+    }
+
+    private void prefetchTasks(List<TaskRecord> tasks) {
+        long startNs = System.nanoTime();
+        try {
+            for (TaskRecord task : tasks) {
+                getExporter(task)
+                        .prefetchEvidence(task.state() == TaskRecord.State.DRAINING)
+                        .ifPresent(this::noteViolation);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            long durationNs = System.nanoTime() - startNs;
+            nextPrefetchNs = startNs + Math.max(PREFETCH_INTERVAL.toNanos(), (1 + PAUSE_FACTOR) * durationNs);
+        }
+    }
+
+    private void noteViolation(Finding finding) {
+        violation.compareAndSet(null, finding);
+        disableProvisionalJudge();
+    }
+
+    /** Returns null if the judgment times out or fills the heap. */
+    private static @Nullable JudgedTask runJudgment(Bundle task) throws InterruptedException {
+        Supplier<JudgedTask> judgment = () -> Judge.judgeTask(new HeapLimitedEvidence(task));
+        try {
+            // A cell is small and uses about one core, and many seal at once.
+            return task.getRun().hasMainDeployment()
+                    ? SharedJudge.INSTANCE.runJudgment(judgment, JUDGMENT_TIMEOUT)
+                    : CompletableFuture.supplyAsync(judgment).get(JUDGMENT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException | ExecutionException | RuntimeException e) {
+            LOG.warn("Judging {} failed", task.getRun().runId(), e);
+            return null;
+        }
+    }
+
+    private static WorkResult convertResult(ItemResult result, @Nullable WorkReport report) {
+        return switch (result) {
+            case VIOLATED -> WorkResult.VIOLATED;
+            case BLOCKED -> WorkResult.BLOCKED;
+            case PROCESS_FAILED -> WorkResult.PROCESS_FAILED;
+            case SETTLED -> WorkResult.PASSED;
+            case MISSED -> report == null || report.needsRetry() ? WorkResult.INCONCLUSIVE : WorkResult.PASSED;
+            case INCONCLUSIVE -> WorkResult.INCONCLUSIVE;
+        };
+    }
+}

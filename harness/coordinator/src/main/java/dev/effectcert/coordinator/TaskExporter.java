@@ -1,0 +1,122 @@
+package dev.effectcert.coordinator;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.bundle.BundleWriter;
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Judge;
+import dev.effectcert.verdict.provisional.ProvisionalJudge;
+import dev.effectcert.witness.WitnessClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exports the streams of one task while they are recorded, and shows them to a {@link ProvisionalJudge}. The judge verifies the
+ * complete files against the seals, so a prefetch cannot change a verdict. Thread-safe.
+ */
+final class TaskExporter {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskExporter.class);
+    // The export waits for a prefetch.
+    private static final Duration JUDGMENT_TIMEOUT = Duration.ofMinutes(2);
+    // A prefetch can wait for a replica that does not answer, so none must be running at the seal.
+    private static final int MAX_DRAINING_PREFETCH_COUNT = 2;
+    private static final long MAX_WARM_UP_STEPS = 3_000_000;
+    private static final AtomicLong LARGEST_WARM_UP = new AtomicLong();
+
+    private final WitnessClient witness;
+    private final BundleWriter writer;
+    private volatile @Nullable ProvisionalJudge provisionalJudge = new ProvisionalJudge();
+    private int drainingPrefetchCount;
+    private boolean isFenced;
+    private @Nullable Bundle completeExport;
+
+    TaskExporter(WitnessClient witness, BundleWriter writer) {
+        this.witness = witness;
+        this.writer = writer;
+    }
+
+    RunDescription getRun() {
+        return writer.getRun();
+    }
+
+    void disableProvisionalJudge() {
+        provisionalJudge = null;
+    }
+
+    /** Blocks. A further call completes an export that the witness could not supply in full. */
+    synchronized Bundle exportSealed(List<StreamSeal> seals, Duration timeout) throws IOException {
+        isFenced = true;
+        // The judge needs its heap.
+        disableProvisionalJudge();
+        Bundle export = completeExport != null ? completeExport : witness.exportSealed(writer, seals, timeout);
+        completeExport = export.isExportedInFull() ? export : null;
+        return export;
+    }
+
+    /** Copies the new records, and returns a violation among all so far. Blocks. */
+    synchronized Optional<Finding> prefetchEvidence(boolean isDraining) throws InterruptedException {
+        if (isFenced || (isDraining && ++drainingPrefetchCount > MAX_DRAINING_PREFETCH_COUNT)) {
+            return Optional.empty();
+        }
+        try {
+            EvidenceSource unsealed = new HeapLimitedEvidence(witness.exportUnsealed(writer, this::addRecord));
+            ProvisionalJudge judge = provisionalJudge;
+            if (judge == null) {
+                return Optional.empty();
+            }
+            AtomicReference<Finding> violation = new AtomicReference<>();
+            SharedJudge.INSTANCE.runUnlessBusy(
+                    () -> judge.findViolation(unsealed).ifPresent(violation::set), JUDGMENT_TIMEOUT);
+            if (isDraining) {
+                warmUpJudge(unsealed);
+            }
+            return Optional.ofNullable(violation.get());
+        } catch (TimeoutException _) {
+            releaseProvisionalJudge("one took " + JUDGMENT_TIMEOUT);
+        } catch (IOException | RuntimeException e) {
+            if (e.getCause() instanceof HeapLimitedEvidence.HeapLimitError) {
+                releaseProvisionalJudge("the heap is full");
+            }
+            LOG.debug("Prefetching the evidence of {} failed", getRun().runId(), e);
+        }
+        return Optional.empty();
+    }
+
+    /** A judgment makes the JVM load and compile the judge, unless an earlier one was as large. */
+    private void warmUpJudge(EvidenceSource unsealed) throws InterruptedException, TimeoutException {
+        long stepCount = Math.min(getRun().profile().steps(), MAX_WARM_UP_STEPS);
+        if (getRun().hasMainDeployment() && LARGEST_WARM_UP.getAndAccumulate(stepCount, Math::max) < stepCount) {
+            var _ = SharedJudge.INSTANCE.runJudgment(() -> Judge.judgeEvidence(unsealed), JUDGMENT_TIMEOUT);
+        }
+    }
+
+    private void addRecord(EvidenceRecord record) {
+        ProvisionalJudge judge = provisionalJudge;
+        if (judge == null) {
+            return;
+        }
+        // It retains every record of a cell.
+        if (record.event() instanceof InCell && HeapLimitedEvidence.isHeapFull()) {
+            releaseProvisionalJudge("the heap is full");
+        } else {
+            judge.addRecord(record);
+        }
+    }
+
+    private void releaseProvisionalJudge(String cause) {
+        LOG.warn("{} gets no further provisional judgment, because {}", getRun().runId(), cause);
+        disableProvisionalJudge();
+    }
+}
