@@ -30,6 +30,9 @@ public final class EnvironmentVariables {
     /** The IP address at which every other process of the deployment reaches this one. */
     public static final String IP = "EFFECTCERT_IP";
 
+    /** Under {@code assignment: server}, the {@link #IP} of each host in the order of their ids, separated by commas. */
+    public static final String HOST_IPS = "EFFECTCERT_HOST_IPS";
+
     /** The index of a member of a service, from 0. */
     public static final String MEMBER_INDEX = "EFFECTCERT_MEMBER_INDEX";
 

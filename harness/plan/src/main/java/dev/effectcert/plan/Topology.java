@@ -42,6 +42,7 @@ public final class Topology {
 
     private final List<ServiceSpec> services;
     private final boolean hasPeerLinks;
+    private final @Nullable String hostIps;
     private final int[] assignedPorts;
     private final Map<String, NodeId> nodesByAddress = new HashMap<>();
     private final Map<String, NodeId> membersByClaimAddress = new HashMap<>();
@@ -60,6 +61,11 @@ public final class Topology {
         IntStream.range(0, hostCount)
                 .mapToObj(NodeId::ofHost)
                 .forEach(host -> nodesByAddress.put(getAddress(host), host));
+        hostIps = manifest.hasServerAssignment()
+                ? IntStream.range(0, hostCount)
+                        .mapToObj(host -> getAddress(NodeId.ofHost(host)))
+                        .collect(Collectors.joining(","))
+                : null;
         for (ServiceSpec service : services) {
             for (NodeId member : listMembers(service)) {
                 nodesByAddress.put(getAddress(member), member);
@@ -161,6 +167,9 @@ public final class Topology {
     public Map<String, String> createVariables(NodeId node) {
         Map<String, String> variables = new HashMap<>();
         variables.put(EnvironmentVariables.IP, getAddress(node));
+        if (hostIps != null) {
+            variables.put(EnvironmentVariables.HOST_IPS, hostIps);
+        }
         if (node.namesHost() || getService(node).ports() == null) {
             variables.put(EnvironmentVariables.PORT, listPorts(node).getFirst().toString());
         }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code engine.yaml}, with defaults applied.
  *
  * @param files the files and directories that make up the build, relative to the manifest's directory
- * @param ownership null stands for {@code lease}, so that a stored manifest without the key keeps its bytes and digest
+ * @param ownership null stands for the default of {@code assignment}, so that a stored manifest without the key keeps its bytes and digest
+ * @param assignment null stands for {@code claim}, for the same reason
  * @param claimsAhead whether an executor may claim a step before its timer, signal or tick is due; null if undeclared
  */
 public record Manifest(
@@ -16,6 +17,7 @@ public record Manifest(
         @Nullable String version,
         Guarantee guarantee,
         @Nullable OwnershipKind ownership,
+        @Nullable AssignmentKind assignment,
         @Nullable Boolean claimsAhead,
         List<String> files,
         List<Capability> capabilities,
@@ -35,7 +37,7 @@ public record Manifest(
         this(name, version, guarantee, null, files, capabilities, timings, host, services);
     }
 
-    /** Creates a manifest without {@code claimsAhead}. */
+    /** Creates a manifest without {@code assignment} and {@code claimsAhead}. */
     public Manifest(
             String name,
             @Nullable String version,
@@ -46,16 +48,20 @@ public record Manifest(
             Timings timings,
             HostSpec host,
             List<ServiceSpec> services) {
-        this(name, version, guarantee, ownership, null, files, capabilities, timings, host, services);
+        this(name, version, guarantee, ownership, null, null, files, capabilities, timings, host, services);
     }
 
     public boolean hasConnectionOwnership() {
-        return ownership == OwnershipKind.CONNECTION;
+        return ownership == null ? hasServerAssignment() : ownership == OwnershipKind.CONNECTION;
+    }
+
+    public boolean hasServerAssignment() {
+        return assignment == AssignmentKind.SERVER;
     }
 
     /** Returns whether each host and each member of a service runs in a network namespace of its own. */
     public boolean needsNodeNamespaces() {
-        return services.stream().anyMatch(ServiceSpec::hasMemberAddresses);
+        return hasServerAssignment() || services.stream().anyMatch(ServiceSpec::hasMemberAddresses);
     }
 
     public List<String> listImages() {

@@ -91,6 +91,13 @@ final class ManifestValidator {
                 manifest.services().size() <= MAX_SERVICES,
                 "services",
                 "must have at most " + MAX_SERVICES + " entries");
+        if (manifest.hasServerAssignment()) {
+            checks.require(
+                    !manifest.services().isEmpty(),
+                    "assignment",
+                    "is server, which needs a service that assigns the steps");
+            variables.addAll(List.of(EnvironmentVariables.IP, EnvironmentVariables.HOST_IPS));
+        }
         checks.require(
                 !manifest.hasConnectionOwnership() || !manifest.services().isEmpty(),
                 "ownership",
