@@ -88,7 +88,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
 
     /** Returns whether each process has a network namespace of its own, so that no TCP connection can bypass the proxy. */
     public boolean hasNodeNamespaces() {
-        return context.manifest().needsNodeNamespaces();
+        return true;
     }
 
     /** Returns every member of every service, in start order. */

@@ -1,7 +1,6 @@
 package dev.effectcert.supervisor.sandbox.network;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,9 +24,8 @@ final class BrokerProcesses {
                 "-XX:-UsePerfData",
                 "-Xlog:disable",
                 "--enable-native-access=ALL-UNNAMED"));
-        URI classPath = URI.create(
-                mainClass.getProtectionDomain().getCodeSource().getLocation().toString());
-        command.addAll(List.of("--class-path", Path.of(classPath).toString(), mainClass.getName()));
+        // A class from the AOT cache may have no code source.
+        command.addAll(List.of("--class-path", System.getProperty("java.class.path"), mainClass.getName()));
         ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment().clear();
         return builder;
