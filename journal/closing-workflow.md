@@ -27,3 +27,18 @@ The accrued quiet stands still while the workflows run, so the coordinator needs
 The frozen broker of `HungServiceTest` used to get no request, and only an empty connection found it. No workflow can, so the broker now takes part in each step. A hang that spares a whole workflow is a limit.
 
 The first version planned 6 workflows for each group. The audit's `seal-` variants restart the window up to 40 times, so the number now follows from the drain deadline.
+
+## Time in which a service hangs
+
+The first version counted a hang as quiet, and assured only `redeliveryHorizon` of working time after it. That traded the window for time.
+
+| Option | Why not |
+|---|---|
+| Restore the probes | 490 lines, a calibration, and two known issues |
+| Tell long polls from hangs by the shapes that still wait after the closing workflow | A deadlocked server whose hosts only long-poll would look healthy, and a second hang would excuse the first |
+| Restart the window after a wait | A correct engine with a slow periodic query would never be quiet |
+| Always wait two windows | 300 s more for every engine |
+| Make up for all waiting after the closing workflow, up to one window | Chosen. It needs no inference, since the completed workflow separates the two periods |
+
+An engine with long polls pays a second window again, as in 0.4.0. The judge checks the waits of the idle window. It counts only records from before the completion, since a wait that is recorded
+at the seal could otherwise demand more than the agent knew of. A service that freezes while no host waits for it is not noticed; 0.4.0 found that with an empty connection.

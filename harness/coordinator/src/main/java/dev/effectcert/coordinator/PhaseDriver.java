@@ -170,8 +170,9 @@ final class PhaseDriver {
                         List.of());
             }
             // No quiet accrues during the closing workflows, and a stall after them wastes all that preceded it.
+            // Either round can need a further window to make up for waits.
             Duration extendedTimeout = progress.stream().anyMatch(Progress::quietExtended)
-                    ? startTimeout.plus(plan.getTotalQuiet()).plus(plan.getProgressTimeout())
+                    ? startTimeout.plus(plan.getQuietWindow().multipliedBy(3)).plus(plan.getProgressTimeout())
                     : startTimeout;
             if (elapsed.minus(accrued).compareTo(extendedTimeout) > 0) {
                 List<Integer> lateAgents = selectAgents(

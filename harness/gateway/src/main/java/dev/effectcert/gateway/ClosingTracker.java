@@ -4,6 +4,7 @@ import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -15,6 +16,9 @@ import java.util.Set;
 /**
  * Extends a {@link QuietTracker} beyond the idle window. Quiet stops accruing at that window's end, until the closing workflows have
  * ended. Their attempts restart only the quiet that follows them. Guarded by the lock of {@link Sequencer}.
+ *
+ * <p>A wait for a service may be a hang, so that later quiet also makes up for the time in which hosts waited. It never needs more
+ * than a window: no hang lasts from one side of a completed workflow to the other.
  */
 final class ClosingTracker {
     private static final long NONE = -1;
@@ -23,6 +27,8 @@ final class ClosingTracker {
 
     private final QuietTracker quiet;
     private final long windowNs;
+    private final long horizonNs;
+    private final WaitTimes waits = new WaitTimes();
     private final Set<Index> closingWorkflows = new HashSet<>();
     private final Set<Index> closingSteps = new HashSet<>();
     /** Each is the {@link QuietTracker#getRestartCount} at that moment, so a restart of the window voids it. */
@@ -34,9 +40,10 @@ final class ClosingTracker {
 
     private boolean isPastDrainDeadline;
 
-    ClosingTracker(QuietTracker quiet, Duration window, List<PlannedWorkflow> mainWorkflows) {
+    ClosingTracker(QuietTracker quiet, Duration window, Duration horizon, List<PlannedWorkflow> mainWorkflows) {
         this.quiet = quiet;
         windowNs = window.toNanos();
+        horizonNs = horizon.toNanos();
         mainWorkflows.forEach(workflow -> addWorkflow(Tenant.MAIN_DEPLOYMENT, workflow));
     }
 
@@ -49,7 +56,16 @@ final class ClosingTracker {
         if (isClosingEvent(event)) {
             lastActivityNs = quiet.getAccruedNs(timeNs);
         } else {
+            long restartCount = quiet.getRestartCount();
             quiet.observeEvent(event, timeNs);
+            if (quiet.getRestartCount() != restartCount) {
+                waits.restartAt(timeNs);
+            }
+        }
+        if (event instanceof ServiceDelayed wait) {
+            waits.addWait(Tenant.MAIN_DEPLOYMENT, wait.durationNs(), timeNs);
+        } else if (event instanceof InCell(int cell, ServiceDelayed wait) && !quiet.hasJumped(cell)) {
+            waits.addWait(cell, wait.durationNs(), timeNs);
         }
     }
 
@@ -79,7 +95,9 @@ final class ClosingTracker {
         if (isPastDrainDeadline) {
             return accruedNs;
         }
-        long afterClosingNs = endedRound == quiet.getRestartCount() ? Math.max(0, accruedNs - lastActivityNs) : 0;
+        long extensionNs = Math.clamp(waits.getMaxTotalNs(), horizonNs, windowNs) - horizonNs;
+        long afterClosingNs =
+                endedRound == quiet.getRestartCount() ? Math.max(0, accruedNs - lastActivityNs - extensionNs) : 0;
         return Math.min(accruedNs, windowNs + afterClosingNs);
     }
 

@@ -103,6 +103,10 @@ final class QuietTracker {
         return isQuietPhase && isQuietDelayed;
     }
 
+    boolean hasJumped(int cell) {
+        return jumpedCells.contains(cell);
+    }
+
     long getRestartCount() {
         return restartCount;
     }
@@ -125,7 +129,7 @@ final class QuietTracker {
             // Hosts that cannot reach their services are silent, while canaries still pass.
             case AgentStalled stall -> stall.durationNs() > canaryLapseNs;
             // So is a host that hangs.
-            case HostStalled stall -> stall.durationNs() > canaryLapseNs && !jumpedCells.contains(cell);
+            case HostStalled stall -> stall.durationNs() > canaryLapseNs && !hasJumped(cell);
             case ServiceDelayed _, StatusDelayed _ -> false;
             case InvalidRequest _, AttemptRefused _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ ->
                 true;

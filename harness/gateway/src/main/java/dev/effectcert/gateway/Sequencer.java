@@ -62,7 +62,8 @@ final class Sequencer {
         quietWindowNs = plan.getQuietWindow().toNanos();
         quiet = new QuietTracker(plan.getProfile().windows().canaryLapse());
         totalQuietNs = plan.getTotalQuiet().toNanos();
-        closing = new ClosingTracker(quiet, plan.getQuietWindow(), plan.getWorkflows());
+        closing = new ClosingTracker(
+                quiet, plan.getQuietWindow(), plan.getTotalQuiet().minus(plan.getQuietWindow()), plan.getWorkflows());
         deliveredSteps = new BitSet(plan.getStepCount());
     }
 

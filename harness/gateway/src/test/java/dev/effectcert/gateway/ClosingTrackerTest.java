@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
@@ -21,13 +22,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The window takes 100 ns. */
+/** The window takes 100 ns, and the horizon 20. */
 class ClosingTrackerTest {
     private static final PlannedWorkflow MAIN_CLOSING = createClosing(5);
     private static final PlannedWorkflow CELL_CLOSING = createClosing(7);
 
     private final ClosingTracker tracker = new ClosingTracker(
-            new QuietTracker(Duration.ofNanos(10_000)), Duration.ofNanos(100), List.of(MAIN_CLOSING));
+            new QuietTracker(Duration.ofNanos(10_000)),
+            Duration.ofNanos(100),
+            Duration.ofNanos(20),
+            List.of(MAIN_CLOSING));
 
     @BeforeEach
     void startQuietPhase() {
@@ -101,6 +105,41 @@ class ClosingTrackerTest {
     }
 
     @Test
+    void shouldMakeUpForTheUnionOfTheWaitsOfEachDeployment() {
+        tracker.observeEvent(new InCell(4, createWait(10)), 20);
+        tracker.observeEvent(new InCell(4, createWait(10)), 40);
+        tracker.observeEvent(new InCell(4, createWait(35)), 50);
+        tracker.observeEvent(new InCell(3, createWait(30)), 80);
+        tracker.observeEvent(new InCell(4, createWait(10)), 90);
+        closeWindow(100);
+
+        assertThat(tracker.getAccruedNs(149)).isEqualTo(119);
+        assertThat(tracker.getAccruedNs(150)).isEqualTo(120);
+    }
+
+    @Test
+    void shouldMakeUpForASecondHangButNeedAtMostAWindow() {
+        tracker.observeEvent(createWait(40), 50);
+        closeWindow(100);
+
+        tracker.observeEvent(createWait(30), 135);
+        assertThat(tracker.getAccruedNs(169)).isEqualTo(119);
+        tracker.observeEvent(createWait(195), 195);
+        assertThat(tracker.getAccruedNs(199)).isEqualTo(119);
+        assertThat(tracker.getAccruedNs(200)).isEqualTo(120);
+    }
+
+    @Test
+    void shouldIgnoreWaitingBeforeARestartOfTheWindow() {
+        tracker.observeEvent(createWait(50), 50);
+        tracker.observeEvent(createAttempt(0), 60);
+        tracker.observeEvent(createWait(70), 70);
+        closeWindow(160);
+
+        assertThat(tracker.getAccruedNs(180)).isEqualTo(120);
+    }
+
+    @Test
     void shouldNeedNoWorkflowOnceTheHostsAreStopped() {
         tracker.observeEvent(new DrainDeadlinePassed(), 50);
 
@@ -115,6 +154,10 @@ class ClosingTrackerTest {
 
     private static PlannedWorkflow createClosing(int index) {
         return new PlannedWorkflow(index, PlannedWorkflow.Purpose.CLOSING, 0, 0, index, 1, false, false);
+    }
+
+    private static ServiceDelayed createWait(long durationNs) {
+        return new ServiceDelayed(GatewayFixture.HOST, "poll", durationNs, durationNs);
     }
 
     private static Attempt createAttempt(int step) {

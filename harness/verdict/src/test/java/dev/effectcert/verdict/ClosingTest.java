@@ -3,7 +3,6 @@ package dev.effectcert.verdict;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
@@ -154,17 +153,21 @@ class ClosingTest {
         assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET));
     }
 
-    /** One request waits for the whole window, so the hosts could have sent nothing in it. */
-    @Test
-    void knownIssueTimeInWhichAServiceHangsCountsAsQuiet() {
-        long windowNs = history.plan.getQuietWindow().toNanos();
-        addEvents(closingMs - 1, List.of(new ServiceDelayed(A, "poll", windowNs, windowNs)));
+    /** The seal follows the closing workflow by the horizon, which makes up for no longer a wait. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void shouldRequireTheLaterQuietToMakeUpForAHangOfAService(long excessMs, boolean isObserved) {
+        long waitNs = history.plan
+                .getTotalQuiet()
+                .minus(history.plan.getQuietWindow())
+                .plusMillis(excessMs)
+                .toNanos();
+        addEvents(
+                closingMs - 1,
+                List.of(new ServiceDelayed(A, "poll", waitNs, waitNs), new ServiceDelayed(B, "poll", waitNs, waitNs)));
         addEvents(closingMs, listClosingEvents());
-        Outcome outcome = history.judgeRun().outcome();
 
-        assertThatThrownBy(() -> assertThat(outcome).as("outcome after a hang").isNotEqualTo(Outcome.PASS))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("outcome after a hang");
+        assertThat(history.judgeReasons()).isEqualTo(isObserved ? Map.of() : NOT_OBSERVED);
     }
 
     private List<Event> listClosingEvents() {

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -10,6 +11,7 @@ import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.text.Messages;
 import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -51,7 +53,7 @@ record Closing(RunHistory history, boolean isCell) {
                 history.log().findCompletion(getWorkflow(submission)).orElseThrow();
         long silenceNs =
                 seal.timeNs() - Math.max(completion.timeNs(), history.streams().getLastClosingAttemptNs(agent));
-        return silenceNs < getHorizonNs()
+        return silenceNs < Math.max(getHorizonNs(), measureWaitsNs(submission, completion))
                 ? Optional.of(new Finding(
                         Reason.QUIET_NOT_OBSERVED,
                         null,
@@ -59,6 +61,17 @@ record Closing(RunHistory history, boolean isCell) {
                                 .formatted(agent, Messages.formatDuration(Math.max(0, silenceNs))),
                         List.of(completion.id(), seal.id())))
                 : Optional.empty();
+    }
+
+    /** Returns the part of the idle window in which a service may have hung. The agent had seen these records when it sealed. */
+    private long measureWaitsNs(Recorded<WorkflowSubmitted> submission, Recorded<WorkflowCompleted> completion) {
+        List<TimeRange> waits = history.log().listEvents(ServiceDelayed.class, submission.getAgent()).stream()
+                .filter(wait -> wait.timeNs() <= completion.timeNs())
+                .map(wait -> new TimeRange(wait.timeNs() - wait.event().durationNs(), wait.timeNs()))
+                .toList();
+        return new TimeRange(
+                        submission.timeNs() - history.plan().getQuietWindow().toNanos(), submission.timeNs())
+                .measureOverlapNs(TimeRange.mergeRanges(waits));
     }
 
     /** Returns whether a closing workflow had made an attempt within {@code redeliveryHorizon} before {@code record}. */
