@@ -24,3 +24,9 @@ A process that outlives its crash ends the run as a failure of the harness.
 `PidReuseTest` wraps pids through `ns_last_pid` in a PID namespace. Both scenarios fail on 0.4.0: a pause missed a member, and a signal killed the pid's next owner.
 
 A `thorough` run of db-scheduler once stood at 2,906 of 2,908 experiments. That fits this cause, but was not reproduced.
+
+## A failure of the test
+
+`PidReuseTest` once found a member gone before any fault. 108 runs, twelve at a time on two cores, did not reproduce it, so this cause is from the JDK's source alone. Its reaper thread wakes the caller of `waitFor`
+before it removes the pid from its table of exits. A child that gets the pid in between counts as exited at once, and its group is then killed. The test allowed 20 ms, and now waits for the removal. A real wrap takes
+32,768 forks, so the product was left alone.

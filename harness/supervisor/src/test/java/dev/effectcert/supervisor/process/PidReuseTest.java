@@ -78,6 +78,9 @@ class PidReuseTest {
                                 .formatted(pidFile));
                 reuseCount += group.getPid() == predecessor.pid() ? 1 : 0;
                 await().until(() -> Files.exists(pidFile));
+                assertThat(group.isAlive())
+                        .as("the leader of round %d is alive", round)
+                        .isTrue();
                 List<ProcessStat> members = List.of(
                                 Files.readString(pidFile).strip().split(" "))
                         .stream()
@@ -91,6 +94,7 @@ class PidReuseTest {
                 assertThat(members).noneMatch(member -> member.hasAllThreadsIn("T"));
                 assertThat(group.kill()).isTrue();
                 assertThat(members).allMatch(ProcessStat::hasExited);
+                awaitReusablePid(group.getPid());
             }
             assertThat(reuseCount).isPositive();
             assertThat(unrelated.isAlive()).isTrue();
@@ -119,10 +123,21 @@ class PidReuseTest {
         return new ProcessBuilder("sleep", "300").start();
     }
 
-    /** Also lets a clock tick pass, as a real wrap does, so that the next process has another start time. */
     private static void reapProcess(Process process) throws InterruptedException {
         process.destroyForcibly().waitFor();
-        Thread.sleep(20);
+        awaitReusablePid(process.pid());
+    }
+
+    /**
+     * Waits for what the duration of a real wrap ensures. The next process gets another start time, and the JDK has forgotten the
+     * exit code, which it would report for that process too. Its reaper thread drops {@code pid} from its name only then.
+     */
+    private static void awaitReusablePid(long pid) throws InterruptedException {
+        String reaperName = "process reaper (pid %d)".formatted(pid);
+        do {
+            Thread.sleep(20);
+        } while (Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().equals(reaperName)));
     }
 
     private static void wrapPids() throws IOException {
