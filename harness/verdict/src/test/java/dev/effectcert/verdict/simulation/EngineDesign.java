@@ -186,6 +186,7 @@ record EngineDesign(
                 "1",
                 guarantee,
                 null,
+                null,
                 claimsAhead,
                 List.of("."),
                 leaseScope == LeaseScope.WORKFLOW ? List.of() : List.of(Capability.PARALLEL_BRANCHES),
