@@ -26,7 +26,7 @@
     <dd>
       <bdi>${verdict.profile()}</bdi>, seed ${verdict.seed()}
       @if(!verdict.certifying())
-        <span class="badge inapplicable">not certifying: ${report.run().replay() != null ? "a replay of one experiment" : report.run().manifest().needsNodeNamespaces() ? "no failover was tested" : "weaker than the certification profile"}</span>
+        <span class="badge inapplicable">not certifying: ${report.run().replay() != null ? "a replay of one experiment" : "weaker than the certification profile"}</span>
       @endif
     </dd>
     <dt>Time</dt>

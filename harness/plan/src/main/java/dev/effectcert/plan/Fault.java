@@ -21,6 +21,13 @@ public record Fault(
         @Nullable Partition partition,
         long holdMs) {
 
+    /** Creates a crash, a pause or a partition with a {@code role} that targets members. */
+    public static Fault createForMembers(int id, Kind kind, Role role, int group, int step, long holdMs) {
+        Partition partition =
+                kind == Kind.PARTITION ? new Partition(Partition.Target.PEERS, Partition.Direction.BOTH) : null;
+        return new Fault(id, kind, Anchor.WORKFLOW_STARTED, role, group, step, List.of(), partition, holdMs);
+    }
+
     public enum Kind {
         /** SIGKILL of the process group, healed by a restart on the same data directory. */
         CRASH,
@@ -64,6 +71,23 @@ public record Fault(
         /** The named hosts, whatever they are running. */
         HOST_SET,
         /** All of the engine's services. Except under exactly-once, the main deployment's crash only after the load. */
-        SERVICES
+        SERVICES,
+        /**
+         * One member of a service, which the record of the fault's start names. In the load it is one that serves hosts. A
+         * partition holds its links to other members.
+         */
+        MEMBER,
+        /** A member that has served no workflow, such as a follower or a monitor. The record of the start names it too. */
+        STANDBY_MEMBER,
+        /** Every link between two members. */
+        MEMBER_LINKS;
+
+        public boolean targetsMembers() {
+            return this == MEMBER || this == STANDBY_MEMBER || this == MEMBER_LINKS;
+        }
+
+        public boolean targetsServices() {
+            return this == SERVICES || targetsMembers();
+        }
     }
 }

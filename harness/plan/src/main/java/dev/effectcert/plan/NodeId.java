@@ -1,5 +1,8 @@
 package dev.effectcert.plan;
 
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,14 @@ public record NodeId(@Nullable String service, int index) {
 
     public static NodeId ofMember(String service, int index) {
         return new NodeId(service, index);
+    }
+
+    /** Lists every member of every service, in start order. */
+    public static List<NodeId> listMembers(Manifest manifest) {
+        return manifest.services().stream()
+                .flatMap(service ->
+                        IntStream.range(0, service.countMembers()).mapToObj(index -> ofMember(service.name(), index)))
+                .toList();
     }
 
     public boolean namesHost() {

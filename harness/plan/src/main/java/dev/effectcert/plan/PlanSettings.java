@@ -8,8 +8,7 @@ record PlanSettings(
         boolean certifying, Thresholds thresholds, Payloads.Settings payloads, SortedSet<Integer> gatedSteps) {
     static PlanSettings derive(long seed, Profile profile, Manifest manifest, SortedSet<Integer> gatedSteps) {
         return new PlanSettings(
-                // No fault hits one member alone, so a pass would say nothing about a failover.
-                ProfileStrength.isCertifying(profile) && !manifest.needsNodeNamespaces(),
+                ProfileStrength.isCertifying(profile),
                 Thresholds.derive(profile.windows(), manifest.timings()),
                 Payloads.Settings.derive(seed, profile.load()),
                 gatedSteps);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
@@ -47,6 +48,8 @@ public final class ScheduleBuilder {
             return new Fault(id, kind, anchor, role, group.index(), step, hosts, partition, holdMs);
         }
     }
+
+    private record MemberFaultTemplate(Fault.Kind kind, Fault.Role role, int progressPercent, Duration duration) {}
 
     private final Profile profile;
     private final Manifest manifest;
@@ -128,7 +131,11 @@ public final class ScheduleBuilder {
         List<PlannedWorkflow> load = addLoad();
         int hostFaultCount = addLoadFaults(load, loadFaultDurations);
         if (crashesServices) {
-            addServiceCrash(load.subList(hostFaultCount, load.size()), Collections.min(loadFaultDurations));
+            List<PlannedWorkflow> workflowsWithoutFault = load.subList(hostFaultCount, load.size());
+            addServiceCrash(workflowsWithoutFault, Collections.min(loadFaultDurations));
+            if (manifest.hasSeveralMembers()) {
+                addMemberFaults(workflowsWithoutFault, Collections.max(loadFaultDurations));
+            }
         }
         for (int round = 0; round < closingCount; round++) {
             groups.forEach(group ->
@@ -280,12 +287,37 @@ public final class ScheduleBuilder {
         return templates.size();
     }
 
-    /** No cell stores as many workflows as the load, so the services crash near its end. Their agent has the first group. */
-    private void addServiceCrash(List<PlannedWorkflow> workflowsWithoutFault, Duration downtime) {
-        long targetIndex = (long) profile.workflows() * SERVICE_CRASH_PERCENT / 100;
-        workflowsWithoutFault.stream()
+    /** A failover may be irreversible, so it is the last of these, and the only fault of a member that serves hosts. */
+    private void addMemberFaults(List<PlannedWorkflow> workflowsWithoutFault, Duration standbyDuration) {
+        Duration failoverDuration = manifest.timings().recoveryDeadline();
+        List<MemberFaultTemplate> templates = List.of(
+                new MemberFaultTemplate(Fault.Kind.PARTITION, Fault.Role.STANDBY_MEMBER, 35, standbyDuration),
+                new MemberFaultTemplate(Fault.Kind.PAUSE, Fault.Role.STANDBY_MEMBER, 50, standbyDuration),
+                new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.STANDBY_MEMBER, 65, standbyDuration),
+                new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.MEMBER, 80, failoverDuration));
+        for (MemberFaultTemplate template : templates) {
+            findServiceAnchor(workflowsWithoutFault, template.progressPercent())
+                    .ifPresent(workflow -> draft.addFault(id -> Fault.createForMembers(
+                            id,
+                            template.kind(),
+                            template.role(),
+                            0,
+                            workflow.firstStep(),
+                            template.duration().toMillis())));
+        }
+    }
+
+    /** The agent of the services has the first group. */
+    private Optional<PlannedWorkflow> findServiceAnchor(List<PlannedWorkflow> candidates, int progressPercent) {
+        long targetIndex = (long) profile.workflows() * progressPercent / 100;
+        return candidates.stream()
                 .filter(workflow -> workflow.group() == 0)
-                .min(Comparator.comparingLong(workflow -> Math.abs(workflow.index() - targetIndex)))
+                .min(Comparator.comparingLong(workflow -> Math.abs(workflow.index() - targetIndex)));
+    }
+
+    /** No cell stores as many workflows as the load, so the services crash near its end. */
+    private void addServiceCrash(List<PlannedWorkflow> workflowsWithoutFault, Duration downtime) {
+        findServiceAnchor(workflowsWithoutFault, SERVICE_CRASH_PERCENT)
                 .ifPresent(workflow -> draft.addFault(id -> new Fault(
                         id,
                         Fault.Kind.CRASH,

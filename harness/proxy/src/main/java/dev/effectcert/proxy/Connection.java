@@ -33,6 +33,7 @@ final class Connection {
     private final ConnectionObserver observer;
     private final Pipe requests = new Pipe(new Direction(/* fromClient= */ true));
     private final Pipe replies = new Pipe(new Direction(/* fromClient= */ false));
+    private ConnectionObserver dataObserver = ConnectionObserver.NONE;
     private int openPipeCount = 2;
     private boolean isOpen = true;
     private boolean hasDroppedMessage;
@@ -51,6 +52,11 @@ final class Connection {
                 new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ true), this, requests));
         replies.setQueue(
                 new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ false), this, replies));
+    }
+
+    /** Passes all data that is read from now on to {@code dataObserver} too. */
+    void setDataObserver(ConnectionObserver dataObserver) {
+        this.dataObserver = dataObserver;
     }
 
     void attachClient(LinkSocket client) {
@@ -184,6 +190,7 @@ final class Connection {
         @Override
         public boolean acceptData(ByteBuf data) {
             observer.onData(fromClient, data);
+            dataObserver.onData(fromClient, data);
             return fromClient ? filterRequest(data) : filterReply(data);
         }
     }

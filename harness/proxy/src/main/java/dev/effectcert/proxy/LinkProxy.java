@@ -132,6 +132,10 @@ public final class LinkProxy implements AutoCloseable {
         nodeLinks.openMemberLinks(member, network);
     }
 
+    public MemberLinks getMemberLinks() {
+        return nodeLinks.getMemberLinks();
+    }
+
     /** {@code listener} runs on an event loop for each connection that a node opens from a namespace of its own. */
     public void setLinkListener(Consumer<Link> listener) {
         nodeLinks.setListener(listener);

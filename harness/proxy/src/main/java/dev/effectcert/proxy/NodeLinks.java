@@ -32,6 +32,7 @@ final class NodeLinks {
     private final Tunnels tunnels;
     private final EventLoopGroup eventLoops;
     private final Map<NodeId, Network> networks = new ConcurrentHashMap<>();
+    private final MemberLinks memberLinks = new MemberLinks();
     private volatile Consumer<Link> listener = _ -> {};
 
     NodeLinks(
@@ -52,15 +53,22 @@ final class NodeLinks {
         this.listener = listener;
     }
 
+    MemberLinks getMemberLinks() {
+        return memberLinks;
+    }
+
     void openMemberLinks(NodeId member, Network network) {
-        new Source(member, network, eventLoops.next(), (channel, _) -> createPlainConnection(channel)).openListeners();
+        new Source(member, network, eventLoops.next(), memberLinks::addConnection).openListeners();
     }
 
     /** {@code eventLoop} is the one that owns {@code links}. */
     void openHostLinks(int host, Network network, EventLoop eventLoop, HostLinks links) {
         NodeId node = NodeId.ofHost(host);
-        Source source =
-                new Source(node, network, eventLoop, (channel, link) -> addConnection(links, node, channel, link));
+        Source source = new Source(node, network, eventLoop, (channel, link) -> {
+            Connection connection = addConnection(links, node, channel, link);
+            connection.setDataObserver(memberLinks.createObserver(link));
+            return connection;
+        });
         source.openListeners();
         if (hasPeerLinks) {
             links.setPort(EnvironmentVariables.PEER_PROXY_PORT, source.openListener(0, source::acceptPeerRequest));

@@ -23,7 +23,6 @@ final class Exclusions {
 
     /** The kinds of fault that no run stages. */
     private static final List<String> UNSTAGED_FAULTS = List.of(
-            "A failover of a store, a fault of one service alone, or of the links between services: all services crash together.",
             "Errors that a store returns, such as a deadlock or a full disk.",
             "Loss of power: a crash keeps the writes that were not synced.",
             "An upgrade, in which two versions of the engine meet.");
@@ -90,9 +89,10 @@ final class Exclusions {
         if (manifest.services().isEmpty()) {
             exclusions.add("Faults of a store or of the links to it: the manifest declares no service.");
         }
-        if (manifest.needsNodeNamespaces()) {
-            exclusions.add(
-                    "Failovers: no fault hits one member of a service, or the links between members. So a manifest with replicas or ports cannot certify.");
+        if (manifest.hasSeveralMembers()) {
+            exclusions.add("Faults of two members at once, a second failover, and a change of the membership.");
+        } else if (!manifest.services().isEmpty()) {
+            exclusions.add("A failover of the store: the manifest declares only one process for it.");
         }
         for (RequirementResult row : verdict.requirements()) {
             String feature = Formats.capitalizeText(row.id().getCode().replace('-', ' '));

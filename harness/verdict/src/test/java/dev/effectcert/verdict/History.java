@@ -12,6 +12,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Race;
@@ -121,11 +122,38 @@ final class History {
                 schedule.scenarios(),
                 schedule.faults(),
                 workflows);
-        RunDescription run = base.run;
+        return base.withSchedule(waiting);
+    }
+
+    /** Adds spare faults of members to the plan. */
+    static History createWithMemberFaults(Manifest manifest) {
+        History base = create(manifest);
+        Schedule schedule = base.plan.getSchedule();
+        List<Fault> faults = new ArrayList<>(schedule.faults());
+        int step = StagedWorkflows.getStep(schedule, StagedWorkflows.Role.SPARE_FAULTS);
+        for (Fault.Kind kind : List.of(Fault.Kind.CRASH, Fault.Kind.PAUSE, Fault.Kind.PARTITION)) {
+            faults.add(Fault.createForMembers(faults.size(), kind, Fault.Role.MEMBER, 0, step, 0));
+        }
+        faults.add(Fault.createForMembers(faults.size(), Fault.Kind.PARTITION, Fault.Role.MEMBER_LINKS, 0, step, 0));
+        return base.withSchedule(new Schedule(
+                schedule.groups(),
+                schedule.races(),
+                schedule.controlRaces(),
+                schedule.scenarios(),
+                faults,
+                schedule.workflows()));
+    }
+
+    private History withSchedule(Schedule schedule) {
         return new History(
                 run,
                 Plan.fromSchedule(
-                        run.seed(), run.profile(), manifest, waiting, schedule.collectAnchoredSteps(), _ -> "none"));
+                        run.seed(),
+                        run.profile(),
+                        run.manifest(),
+                        schedule,
+                        schedule.collectAnchoredSteps(),
+                        _ -> "none"));
     }
 
     static int getAgent(Sender sender) {

@@ -64,6 +64,11 @@ public record Manifest(
         return hasServerAssignment() || services.stream().anyMatch(ServiceSpec::hasMemberAddresses);
     }
 
+    /** Returns whether one process of the services can fail while another keeps running. */
+    public boolean hasSeveralMembers() {
+        return services.stream().mapToInt(ServiceSpec::countMembers).sum() > 1;
+    }
+
     public List<String> listImages() {
         return Stream.concat(
                         Stream.ofNullable(host.image()),

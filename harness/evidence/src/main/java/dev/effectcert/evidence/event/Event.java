@@ -7,6 +7,7 @@ public sealed interface Event
                 FaultEvent,
                 HostEvent,
                 LinkEvent,
+                MemberEvent,
                 RetiredEvent,
                 WorkflowEvent,
                 RunEvent,

@@ -1,6 +1,8 @@
 package dev.effectcert.evidence.event;
 
+import dev.effectcert.plan.NodeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The fault log. Each planned fault is either skipped, or started, landed and healed. */
 public sealed interface FaultEvent extends Event {
@@ -9,8 +11,14 @@ public sealed interface FaultEvent extends Event {
      * Recorded before the fault is applied.
      *
      * @param targets empty for a fault on the services
+     * @param member the target of a fault of one member
      */
-    record FaultStarted(int fault, List<Sender> targets) implements FaultEvent {}
+    record FaultStarted(
+            int fault, List<Sender> targets, @Nullable NodeId member) implements FaultEvent {
+        public FaultStarted(int fault, List<Sender> targets) {
+            this(fault, targets, null);
+        }
+    }
 
     /**
      * The fault is confirmed: the process has ended or stopped, the links hold traffic, or the reply was discarded.

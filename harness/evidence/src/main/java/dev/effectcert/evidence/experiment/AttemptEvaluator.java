@@ -123,8 +123,15 @@ final class AttemptEvaluator {
         if (!hasEvent(new ActionApplied(index)::equals)) {
             return Status.ACTION_NOT_APPLIED;
         }
-        Class<? extends Event> proofType =
-                getProofType(experiment.injections().get(index).action());
+        ActionKind action = experiment.injections().get(index).action();
+        Status status = evaluateProof(getProofType(action), sincePoint);
+        // Its first fault is the hold, which finds no traffic if the members have no link. The crash follows.
+        return action == ActionKind.CRASH_UNREPLICATED_MEMBER && status == Status.LANDED
+                ? evaluateProof(FaultDeclared.class, sincePoint)
+                : status;
+    }
+
+    private Status evaluateProof(Class<? extends Event> proofType, List<EvidenceRecord> sincePoint) {
         for (EvidenceRecord record : sincePoint) {
             if (proofType.isInstance(record.event()) && usedProofs.add(record.id())) {
                 return record.event() instanceof FaultDeclared(Fault fault) ? evaluateFault(fault) : Status.LANDED;
@@ -154,6 +161,11 @@ final class AttemptEvaluator {
                     RESTART_OTHER_HOST,
                     CRASH_ALL_HOSTS,
                     CRASH_SERVICES,
+                    CRASH_MEMBER,
+                    PAUSE_MEMBER,
+                    ISOLATE_MEMBER,
+                    HOLD_MEMBER_LINKS,
+                    CRASH_UNREPLICATED_MEMBER,
                     WITHHOLD_ACK -> FaultDeclared.class;
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 AttemptRefused.class;

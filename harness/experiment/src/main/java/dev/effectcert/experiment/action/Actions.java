@@ -6,7 +6,7 @@ import dev.effectcert.experiment.cell.CellWorkflow;
 import dev.effectcert.experiment.cell.HostFault;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
-import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Injection;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,13 +14,13 @@ import java.util.List;
 public final class Actions {
     private Actions() {}
 
-    public static Action applyAction(ActionKind kind, ActionContext context) {
+    public static Action applyAction(Injection injection, ActionContext context) {
         Cell cell = context.cell();
 
         int step = context.getStep();
         CellWorkflow workflow = context.workflow().getDeclaration();
         Duration skew = context.times().plan().getClockSkew();
-        return switch (kind) {
+        return switch (injection.action()) {
             case DELAY_MESSAGE -> new DelayMessage(context);
             case DROP_MESSAGE -> new DropMessage(context);
             case DROP_NEXT_REQUESTS -> new DropNextRequests(context);
@@ -45,6 +45,11 @@ public final class Actions {
             case CRASH_ALL_HOSTS -> new FaultOnHosts(context, Fault.Kind.CRASH, cell::isHostAvailable);
             case PAUSE_OTHER_HOSTS -> new FaultOnHosts(context, Fault.Kind.PAUSE, host -> host != context.getHost());
             case CRASH_SERVICES -> new ProcessFault(cell.crashServices(step));
+            case CRASH_MEMBER -> MemberFaults.applyToMember(Fault.Kind.CRASH, injection, context);
+            case PAUSE_MEMBER -> MemberFaults.applyToMember(Fault.Kind.PAUSE, injection, context);
+            case ISOLATE_MEMBER -> MemberFaults.applyToMember(Fault.Kind.PARTITION, injection, context);
+            case HOLD_MEMBER_LINKS -> MemberFaults.holdLinks(context);
+            case CRASH_UNREPLICATED_MEMBER -> new CrashUnreplicatedMember(context);
             case ANSWER_UNAVAILABLE -> new RefuseAttempt(context, Refusal.UNAVAILABLE);
             case ANSWER_TOO_MANY_REQUESTS -> new RefuseAttempt(context, Refusal.TOO_MANY_REQUESTS);
             case CLOSE_RECEIVER_CONNECTION -> new RefuseAttempt(context, Refusal.CONNECTION_CLOSED);

@@ -3,12 +3,15 @@ package dev.effectcert.experiment.cell;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.message.Interception;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small deployment with its own services, data and links, on which one experiment runs at a time. Its hosts,
@@ -66,6 +69,12 @@ public interface Cell {
 
     /** Sends SIGKILL to every service. Healing restarts them. */
     CellFault crashServices(int step);
+
+    /** Returns the member whose link with {@code host} last carried a workflow's id. */
+    NodeId getServingMember(int host);
+
+    /** Crashes, pauses or isolates {@code member}. If it is null, a partition holds the links between all members. */
+    CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step);
 
     /** Withholds {@code ack}, from {@link CellListener#onAttemptStored}. Healing closes its connection. */
     CellFault withholdAck(Sender sender, int step, PendingResponse ack);

@@ -6,9 +6,11 @@ import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.experiment.fault.ActiveFault;
 import dev.effectcert.experiment.fault.AppliedFault;
 import dev.effectcert.experiment.fault.FaultLog;
+import dev.effectcert.experiment.fault.MemberFaultInjector;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
@@ -20,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Declares, applies and heals the faults on a cell's processes. Thread-safe. */
@@ -31,6 +34,7 @@ final class CellFaults {
     private final TaskScope tasks;
     private final int agent;
     private final List<CellFault> faults = new CopyOnWriteArrayList<>();
+    private @Nullable FailoverDetector failoverDetector;
 
     CellFaults(Recorder recorder, Deployment deployment, TaskScope tasks, int agent) {
         this.recorder = recorder;
@@ -53,7 +57,7 @@ final class CellFaults {
                         List.of(request.host()),
                         request.partition(),
                         0),
-                fault -> List.of(applier.apply(fault, host)));
+                fault -> applyFault(fault, () -> List.of(applier.apply(fault, host))));
     }
 
     CellFault crashServices(int step) {
@@ -68,7 +72,26 @@ final class CellFaults {
                         List.of(),
                         null,
                         0),
-                _ -> AppliedFault.crashServices(deployment.getServices()));
+                fault -> applyFault(fault, () -> AppliedFault.crashServices(deployment.getServices())));
+    }
+
+    /** {@code member} is null for a partition of the links between all members. */
+    synchronized CellFault applyMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
+        if (failoverDetector == null) {
+            failoverDetector = new FailoverDetector(deployment.getMembers());
+        }
+        return injectFault(
+                id -> Fault.createForMembers(
+                        id, kind, member == null ? Fault.Role.MEMBER_LINKS : Fault.Role.MEMBER, agent, step, 0),
+                fault -> new MemberFaultInjector(deployment, new FaultLog(recorder, List.of(fault)), tasks)
+                        .injectFault(fault, member));
+    }
+
+    /** Returns the state before the first fault of a member since the last call, if there was one. */
+    synchronized Optional<FailoverDetector> pollFailoverDetector() {
+        Optional<FailoverDetector> detector = Optional.ofNullable(failoverDetector);
+        failoverDetector = null;
+        return detector;
     }
 
     /** Blocks until every fault is healed. */
@@ -91,14 +114,14 @@ final class CellFaults {
     }
 
     private synchronized CellFault injectFault(
-            IntFunction<Fault> factory, Function<Fault, List<AppliedFault>> applier) {
+            IntFunction<Fault> factory, Function<Fault, Optional<ActiveFault>> applier) {
         Fault fault = factory.apply(faults.size());
         recorder.recordEvent(new FaultDeclared(fault));
-        faults.add(new InjectedFault(fault.id(), tasks.forkCall(() -> applyFault(fault, applier))));
+        faults.add(new InjectedFault(fault.id(), tasks.forkCall(() -> applier.apply(fault))));
         return faults.getLast();
     }
 
-    private Optional<ActiveFault> applyFault(Fault fault, Function<Fault, List<AppliedFault>> applier) {
+    private Optional<ActiveFault> applyFault(Fault fault, Supplier<List<AppliedFault>> applier) {
         List<Host> hosts = fault.hosts().stream().map(deployment::getHost).toList();
         FaultLog log = new FaultLog(recorder, List.of(fault));
         List<? extends Supervisor> targets = hosts.isEmpty() ? deployment.getServices() : hosts;
@@ -111,7 +134,7 @@ final class CellFaults {
         }
         log.recordStart(fault.id(), hosts.stream().map(Host::getSender).toList());
         boolean wasAnchorHeld = fault.role() == Fault.Role.EXECUTOR;
-        return Optional.of(new ActiveFault(fault, targets, applier.apply(fault), wasAnchorHeld, log, tasks));
+        return Optional.of(new ActiveFault(fault, targets, applier.get(), wasAnchorHeld, log, tasks));
     }
 
     private final class InjectedFault implements CellFault {

@@ -178,7 +178,7 @@ final class CellPool {
         if (cell.isReusable()) {
             reuseCount++;
             idleCells.add(cell);
-        } else {
+        } else if (!cell.hasFailedOver()) {
             lossCount++;
             retireCell(cell);
         }

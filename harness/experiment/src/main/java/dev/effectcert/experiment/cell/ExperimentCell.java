@@ -17,6 +17,11 @@ interface ExperimentCell {
     /** Returns whether a further job may run. */
     boolean isReusable();
 
+    /** Returns whether it is not reusable only because of a failover, which may be irreversible. That is no loss of a cell. */
+    default boolean hasFailedOver() {
+        return false;
+    }
+
     boolean isStopped();
 
     void stopCell(String cause);

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.CellEvent.CellStarted;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
+import dev.effectcert.evidence.event.MemberEvent.FailoverObserved;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.fault.AppliedFault;
@@ -17,6 +18,7 @@ import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.ClockMode;
@@ -130,6 +132,18 @@ final class ProcessCell implements Cell, AutoCloseable {
     /** Returns whether an exit could excuse a repeat of an unfinished workflow, or resume one that the engine has lost. */
     boolean isRestartBlocked() {
         return workflows.hasUnfinishedWorkflow() && !listStaleHosts().isEmpty();
+    }
+
+    /** Blocks, and returns whether the faults of members since the last call have led to a failover. Follows a workflow. */
+    boolean detectFailover() {
+        Deadline deadline = Deadline.fromTimeout(getManifest().timings().recoveryDeadline());
+        boolean hasFailedOver = faults.pollFailoverDetector()
+                .filter(detector -> detector.detectFailover(deadline))
+                .isPresent();
+        if (hasFailedOver) {
+            getRecorder().recordEvent(new FailoverObserved());
+        }
+        return hasFailedOver;
     }
 
     /** Blocks, and returns whether a host was restarted. Follows {@link #finishWorkflows}. */
@@ -265,6 +279,16 @@ final class ProcessCell implements Cell, AutoCloseable {
     @Override
     public CellFault crashServices(int step) {
         return faults.crashServices(step);
+    }
+
+    @Override
+    public NodeId getServingMember(int host) {
+        return deployment.getMembers().chooseServingMember(host);
+    }
+
+    @Override
+    public CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
+        return faults.applyMemberFault(kind, member, step);
     }
 
     @Override

@@ -87,7 +87,7 @@ final class StaleIncarnations {
     }
 
     private static boolean canCauseEnd(Fault fault, ConnectionEnded end) {
-        if (fault.role() == Fault.Role.SERVICES) {
+        if (fault.role().targetsServices()) {
             return !end.target().namesHost();
         }
         return fault.kind().endsProcess()

@@ -52,6 +52,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private boolean hasRunControls;
     private boolean canShiftClocks;
     private volatile boolean isClean = true;
+    private volatile boolean hasFailedOver;
 
     SupervisedCell(Plan plan, TaskScope runTasks, Function<TaskScope, ProcessCell> cellFactory) {
         this.runTasks = runTasks;
@@ -199,7 +200,12 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     @Override
     public boolean isReusable() {
-        return isClean && !isStopped();
+        return isClean && !hasFailedOver && !isStopped();
+    }
+
+    @Override
+    public boolean hasFailedOver() {
+        return hasFailedOver;
     }
 
     @Override
@@ -231,6 +237,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         boolean hasCompleted = explorer.checkClean();
         cell.finishWorkflows();
         isClean = hasCompleted && !cell.isRestartBlocked();
+        hasFailedOver |= hasCompleted && cell.detectFailover();
         // They follow the first job, since the explorer takes all traffic before it for that of an idle engine.
         if (isClean && !hasRunControls) {
             runControls();

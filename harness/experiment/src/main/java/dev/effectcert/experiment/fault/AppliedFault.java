@@ -1,12 +1,15 @@
 package dev.effectcert.experiment.fault;
 
+import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.proxy.Flow;
 import dev.effectcert.proxy.HostLinks;
+import dev.effectcert.proxy.MemberLinks;
 import dev.effectcert.supervisor.engine.Incarnation;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.Waits;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fault as applied to one host or service.
@@ -48,6 +52,27 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
         return services.reversed().stream()
                 .map(service -> crashProcess(service.getIncarnation()))
                 .toList();
+    }
+
+    /** Applies a crash, a pause or a partition to {@code member} or, if it is null, a partition to all members. */
+    public static AppliedFault applyToMembers(Fault fault, @Nullable NodeId member, Deployment deployment) {
+        MemberLinks links = deployment.getMembers().links();
+        if (member == null || fault.kind() == Fault.Kind.PARTITION) {
+            CompletableFuture<Boolean> heldTraffic = new CompletableFuture<>();
+            MemberLinks.Hold hold = links.startHold(member, () -> heldTraffic.complete(true));
+            return new AppliedFault(heldTraffic, () -> {
+                Waits.awaitResult(hold.releaseHold());
+                heldTraffic.complete(false);
+            });
+        }
+        Incarnation incarnation = deployment.getMember(member).getIncarnation();
+        if (fault.kind() == Fault.Kind.PAUSE) {
+            return pauseProcess(incarnation);
+        }
+        AppliedFault crash = crashProcess(incarnation);
+        // What a hold has kept back from the other members is lost with the member's machine.
+        Waits.awaitResult(links.resetConnections(member));
+        return crash;
     }
 
     /** A process that outlives its crash is a failure of the harness. A wait for its readiness would blame the engine. */

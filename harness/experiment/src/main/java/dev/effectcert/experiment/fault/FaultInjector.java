@@ -21,6 +21,12 @@ public record FaultInjector(RunContext context, Deployment deployment, FaultLog 
         if (fault.role() == Fault.Role.SERVICES) {
             return crashServices(fault);
         }
+        if (fault.role().targetsMembers()) {
+            return new MemberFaultInjector(deployment, log, context.tasks())
+                    .injectLoadFault(
+                            fault,
+                            context.plan().getWorkflowOfStep(fault.step()).host());
+        }
         List<Host> hosts = (fault.role() == Fault.Role.EXECUTOR ? List.of(executor.host()) : fault.hosts())
                 .stream().map(deployment::getHost).toList();
         List<Host> reserved = hosts.stream().filter(Host::tryReserve).toList();

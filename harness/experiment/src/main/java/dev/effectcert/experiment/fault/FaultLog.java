@@ -56,12 +56,16 @@ public final class FaultLog {
     }
 
     /** Returns false if the fault has been skipped, and so must not be applied. */
-    public synchronized boolean recordStart(int fault, List<Sender> targets) {
-        if (!states.replace(fault, State.PLANNED, State.STARTED)) {
+    public boolean recordStart(int fault, List<Sender> targets) {
+        return recordStart(new FaultStarted(fault, targets));
+    }
+
+    synchronized boolean recordStart(FaultStarted start) {
+        if (!states.replace(start.fault(), State.PLANNED, State.STARTED)) {
             return false;
         }
         activeCount++;
-        recorder.recordEvent(new FaultStarted(fault, targets));
+        recorder.recordEvent(start);
         return true;
     }
 

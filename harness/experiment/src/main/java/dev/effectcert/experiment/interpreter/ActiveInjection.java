@@ -61,7 +61,7 @@ final class ActiveInjection {
         sincePoint = context.startStopwatch();
         stateAge = context.startStopwatch();
         recordEvent(new PointReached(index, context.getHost()));
-        action = Actions.applyAction(injection.action(), context);
+        action = Actions.applyAction(injection, context);
         if (!action.holdsPredecessors() && !ownerGates.isEmpty()) {
             Gate latest = ownerGates.getLast();
             ownerGates.removeIf(gate -> gate.step() == latest.step() && !gate.equals(latest));

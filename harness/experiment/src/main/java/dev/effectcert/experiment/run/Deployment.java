@@ -46,6 +46,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     private final AtomicBoolean hasSocketFailure = new AtomicBoolean();
     private final List<Service> services = new CopyOnWriteArrayList<>();
     private final SortedMap<Integer, Host> hosts = new ConcurrentSkipListMap<>();
+    private @Nullable Members members;
 
     /** The deployment owns {@code launcher}. {@code remoteRoutes} leads to its processes on other agents. */
     public Deployment(DeploymentContext context, EngineLauncher launcher, LinkRoutes remoteRoutes) {
@@ -57,6 +58,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
 
     /** Starts the services in manifest order, and the members of each together. */
     public void startServices(LinkProxy proxy) {
+        observeMembers(proxy);
         for (ServiceSpec spec : context.manifest().services()) {
             List<Service> members = IntStream.range(0, spec.countMembers())
                     .mapToObj(index -> createMember(proxy, spec, index))
@@ -67,6 +69,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     }
 
     public void startHosts(LinkProxy proxy, List<Integer> indexes) {
+        observeMembers(proxy);
         Semaphore starts = new Semaphore(MAX_CONCURRENT_STARTS);
         context.tasks().runInParallel(indexes, index -> {
             Host host = createHost(proxy, index);
@@ -94,6 +97,15 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     /** Returns every member of every service, in start order. */
     public List<Service> getServices() {
         return List.copyOf(services);
+    }
+
+    /** Follows the start of the services or the hosts. */
+    public synchronized Members getMembers() {
+        return Objects.requireNonNull(members);
+    }
+
+    public Service getMember(NodeId member) {
+        return services.get(getMembers().ids().indexOf(member));
     }
 
     public Collection<Host> getHosts() {
@@ -146,6 +158,15 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         launcher.close();
         hosts.values().forEach(Host::close);
         services.forEach(Service::close);
+    }
+
+    private synchronized void observeMembers(LinkProxy proxy) {
+        if (members == null) {
+            members = Members.observeLinks(
+                    context.manifest(),
+                    proxy.getMemberLinks(),
+                    context.gateway().getRecorder());
+        }
     }
 
     private Service createMember(LinkProxy proxy, ServiceSpec spec, int index) {

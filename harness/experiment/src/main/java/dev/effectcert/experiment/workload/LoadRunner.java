@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class LoadRunner {
     private final List<Breakpoint> anchors = new ArrayList<>();
     private final List<CompletableFuture<?>> faultTasks = new ArrayList<>();
     private final List<Fault> deferredFaults = new ArrayList<>();
+    private final Semaphore serviceFaultTurn = new Semaphore(1, /* fair= */ true);
 
     public LoadRunner(RunComponents components) {
         this.components = components;
@@ -139,10 +141,15 @@ public final class LoadRunner {
     }
 
     private void runFault(Fault fault, Breakpoint anchor) {
+        Optional<Sender> hit = anchor.awaitHit();
+        // A store with three members need not survive the faults of two.
+        Semaphore turn = fault.role().targetsServices() ? serviceFaultTurn : new Semaphore(1);
+        Waits.acquirePermit(turn);
         Optional<ActiveFault> active =
-                anchor.awaitHit().flatMap(executor -> components.faults().injectFault(fault, anchor, executor));
+                hit.flatMap(executor -> components.faults().injectFault(fault, anchor, executor));
         anchor.releaseRequest();
         active.ifPresent(applied -> healAfterHold(fault, applied));
+        turn.release();
     }
 
     private static void healAfterHold(Fault fault, ActiveFault applied) {

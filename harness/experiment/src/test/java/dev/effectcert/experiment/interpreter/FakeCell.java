@@ -15,6 +15,8 @@ import dev.effectcert.experiment.cell.WorkflowSpec;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.Experiment;
@@ -43,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A cell without processes, whose test plays the engine and moves the clock. It runs one experiment. */
 final class FakeCell implements Cell, Interception {
@@ -375,6 +378,16 @@ final class FakeCell implements Cell, Interception {
     @Override
     public CellFault crashServices(int step) {
         return injectFault("crash services", -1);
+    }
+
+    @Override
+    public NodeId getServingMember(int host) {
+        return NodeId.ofMember("store", 0);
+    }
+
+    @Override
+    public CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
+        return injectFault(kind + (member == null ? " of all members" : " of member " + member.index()), -1);
     }
 
     @Override

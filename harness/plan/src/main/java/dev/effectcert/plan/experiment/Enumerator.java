@@ -51,6 +51,7 @@ public final class Enumerator {
         streamFixedExperiments(manifest, trace)
                 .filter(experiment -> isRequired(manifest, experiment, trace))
                 .forEach(experiments::add);
+        experiments.addAll(MemberEnumerator.listExperiments(manifest, trace));
         return experiments;
     }
 

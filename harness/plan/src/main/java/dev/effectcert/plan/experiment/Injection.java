@@ -1,10 +1,28 @@
 package dev.effectcert.plan.experiment;
 
-/** One fault of an experiment. */
-public record Injection(Point point, ActionKind action, Release release) {
+import dev.effectcert.plan.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One fault of an experiment.
+ *
+ * @param member the target of a fault of one member; null for the member that serves the host at the point
+ */
+public record Injection(
+        Point point,
+        ActionKind action,
+        Release release,
+        @Nullable NodeId member) {
+    public Injection(Point point, ActionKind action, Release release) {
+        this(point, action, release, null);
+    }
+
     /** Returns an imperative clause without the point, such as "pause the host until the workflow is complete". */
     public String describeAction() {
-        return action.describeAction() + release.getSuffix();
+        String clause = action.describeAction() + release.getSuffix();
+        return member == null
+                ? clause
+                : clause.replace("the serving member", "member " + member.index() + " of " + member.service());
     }
 
     public String describeInjection() {

@@ -15,8 +15,11 @@ public final class SurvivedFaults {
             ActionKind.RESTART_OTHER_HOST,
             ActionKind.STOP_OTHER_HOST,
             ActionKind.CRASH_ALL_HOSTS);
-    private static final Set<ActionKind> IDLE_CONNECTION_ENDS =
-            EnumSet.of(ActionKind.RESET_CONNECTIONS, ActionKind.CRASH_SERVICES);
+    private static final Set<ActionKind> IDLE_CONNECTION_ENDS = EnumSet.of(
+            ActionKind.RESET_CONNECTIONS,
+            ActionKind.CRASH_SERVICES,
+            ActionKind.CRASH_MEMBER,
+            ActionKind.CRASH_UNREPLICATED_MEMBER);
 
     private SurvivedFaults() {}
 

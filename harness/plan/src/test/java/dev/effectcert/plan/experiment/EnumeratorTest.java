@@ -57,6 +57,11 @@ class EnumeratorTest {
                         ActionKind.SKEW_OTHER_CLOCK_AHEAD,
                         ActionKind.PAUSE_OTHER_HOSTS,
                         ActionKind.NO_FAULT,
+                        ActionKind.CRASH_MEMBER,
+                        ActionKind.PAUSE_MEMBER,
+                        ActionKind.ISOLATE_MEMBER,
+                        ActionKind.HOLD_MEMBER_LINKS,
+                        ActionKind.CRASH_UNREPLICATED_MEMBER,
                         ActionKind.SUBMIT_TO_OTHER_HOST,
                         ActionKind.JUMP_WALL_CLOCKS,
                         ActionKind.JUMP_ALL_CLOCKS)));

@@ -112,7 +112,7 @@ final class RunTimeline {
     }
 
     private static String nameFault(Fault fault) {
-        return (fault.role() == Fault.Role.SERVICES ? "service " : "") + Formats.formatConstant(fault.kind());
+        return (fault.role().targetsServices() ? "service " : "") + Formats.formatConstant(fault.kind());
     }
 
     private static double getSeconds(EvidenceRecord record) {

@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.WorkflowEvent;
@@ -53,7 +54,8 @@ public final class CellHistories {
         int workflow = cell.getPlan().getWorkflowOfStep(step).index();
         Predicate<EvidenceRecord> isOwn = record -> record.getStep() == step
                 || citedRecords.contains(record.id())
-                || (record.event() instanceof WorkflowEvent event && event.workflow() == workflow);
+                || (record.event() instanceof WorkflowEvent event && event.workflow() == workflow)
+                || (record.event() instanceof MemberServed served && served.workflow() == workflow);
         LongSummaryStatistics sequences = cell.getRecords().stream()
                 .filter(isOwn)
                 .mapToLong(record -> record.id().sequence())

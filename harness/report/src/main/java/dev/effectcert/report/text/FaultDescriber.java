@@ -24,6 +24,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.MemberEvent;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
@@ -55,11 +56,18 @@ final class FaultDescriber {
         }
         // The plan of bundle format 1 is empty.
         Fault fault = event.fault() < plan.getFaults().size() ? plan.getFaults().get(event.fault()) : null;
-        List<Integer> hosts = fault != null && fault.role() == Fault.Role.SERVICES
+        List<Integer> hosts = fault != null && fault.role().targetsServices()
                 ? SERVICES
                 : hostsByFault.getOrDefault(event.fault(), List.of());
         String name = fault == null ? "fault " + event.fault() : formatFault(fault);
         return switch (event) {
+            case FaultStarted start
+            when fault != null && fault.role().targetsMembers() ->
+                new EventText(
+                        hosts,
+                        Kind.FAULT,
+                        formatConstant(fault.kind()),
+                        name + " started: " + new MemberDescriber(plan).describeFault(fault, start));
             case FaultStarted _ ->
                 new EventText(
                         hosts, Kind.FAULT, fault == null ? "fault" : formatConstant(fault.kind()), name + " started");
@@ -69,6 +77,10 @@ final class FaultDescriber {
                 new EventText(
                         hosts, Kind.NEUTRAL, "no fault", name + " was skipped: " + formatConstant(skipped.reason()));
         };
+    }
+
+    EventText describeMemberEvent(MemberEvent event) {
+        return new MemberDescriber(plan).describeEvent(event);
     }
 
     static EventText describeHost(HostEvent event) {
@@ -153,7 +165,7 @@ final class FaultDescriber {
 
     static String formatFault(Fault fault) {
         Partition partition = fault.partition();
-        String links = partition == null
+        String links = partition == null || fault.role().targetsMembers()
                 ? ""
                 : ", " + formatConstant(partition.target()) + ", " + formatConstant(partition.direction());
         return "fault " + fault.id() + " (" + formatConstant(fault.kind()) + links + ")";

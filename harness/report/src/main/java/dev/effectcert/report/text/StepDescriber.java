@@ -26,6 +26,7 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.LinkEvent;
+import dev.effectcert.evidence.event.MemberEvent;
 import dev.effectcert.evidence.event.RetiredEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
@@ -144,6 +145,7 @@ public final class StepDescriber {
             case ClaimEvent claim -> describeClaim(claim);
             case FaultEvent fault -> faults.describeFault(fault);
             case LinkEvent link -> LinkDescriber.describeLink(link);
+            case MemberEvent member -> faults.describeMemberEvent(member);
             case RetiredEvent retired -> LinkDescriber.describeRetired(retired);
             case HostEvent host -> FaultDescriber.describeHost(host);
             case WorkflowSubmitted submitted ->

@@ -192,6 +192,9 @@ public final class StepNarrator {
         String duration = findEnd(fault, FaultHealed.class)
                 .map(end -> " for " + Formats.formatApproximate(end.offsetNs() - start.offsetNs()))
                 .orElse("");
+        if (fault.role().targetsMembers()) {
+            return new MemberDescriber(plan).describeFault(fault, (FaultStarted) start.getEvent()) + duration;
+        }
         return switch (fault.kind()) {
             case CRASH ->
                 fault.role() == Fault.Role.SERVICES ? "the engine's services crashed and restarted" : "crashed";

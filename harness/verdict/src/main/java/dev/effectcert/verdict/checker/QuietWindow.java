@@ -87,7 +87,7 @@ record QuietWindow(RunHistory history, Closing closing) {
                                         - history.plan().getQuietWindow().toNanos(),
                                 deadline.timeNs()))
                 && history.processFacts()
-                        .streamServiceOutages()
+                        .streamOutages()
                         .noneMatch(outage ->
                                 outage.agent() == agent && outage.period().overlapsRange(overdue));
     }

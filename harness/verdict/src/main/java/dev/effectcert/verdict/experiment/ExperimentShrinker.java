@@ -35,6 +35,7 @@ public final class ExperimentShrinker {
                                     SATURATE_HOST,
                                     HOLD_STEP_ON_EVERY_HOST,
                                     CRASH_SERVICES,
+                                    CRASH_UNREPLICATED_MEMBER,
                                     FAIL_BODY -> 3;
                             default -> 2;
                         })

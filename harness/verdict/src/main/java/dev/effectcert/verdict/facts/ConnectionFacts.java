@@ -26,6 +26,7 @@ public final class ConnectionFacts {
     private final Clocks clocks;
     private final ProcessFacts processFacts;
     private final LinkFacts linkFacts;
+    private final ServingMembers servingMembers;
     private final boolean hasConnectionOwnership;
     private final long stallNs;
     private final long recordDelayNs;
@@ -34,7 +35,14 @@ public final class ConnectionFacts {
     private final SenderIndex<ConnectionReopened> reopenings = new SenderIndex<>();
     private final Map<Sender, Fact> stalePools = new HashMap<>();
 
-    public ConnectionFacts(Plan plan, RunLog log, Clocks clocks, ProcessFacts processFacts, LinkFacts linkFacts) {
+    public ConnectionFacts(
+            Plan plan,
+            RunLog log,
+            Clocks clocks,
+            ProcessFacts processFacts,
+            LinkFacts linkFacts,
+            ServingMembers servingMembers) {
+        this.servingMembers = servingMembers;
         this.clocks = clocks;
         this.processFacts = processFacts;
         this.linkFacts = linkFacts;
@@ -130,12 +138,19 @@ public final class ConnectionFacts {
                 ? processFacts
                         .streamHostExits()
                         .filter(exit -> Objects.requireNonNull(exit.sender()).host() == target.index())
-                : processFacts.streamServiceOutages();
+                : streamServiceFaults(target, event.sender());
         Stream<Fact> ownFaults = processFacts
                 .streamForHost(event.sender().host(), end.getAgent())
                 .filter(fault -> fault.kind().cutsOffHost() && event.sender().equals(fault.sender()));
         return event.initiator() == Initiator.HARNESS
                 || (isEndedByTarget(end) && overlapsFault(end, Stream.concat(targetFaults, ownFaults), stallNs));
+    }
+
+    /** A stale connection to a follower or a monitor fails no renewal and no write. */
+    private Stream<Fact> streamServiceFaults(NodeId member, Sender client) {
+        return Stream.concat(
+                processFacts.streamServiceOutages(),
+                processFacts.streamMemberFaults().filter(_ -> servingMembers.mayHaveServed(member, client.host())));
     }
 
     /** Returns whether one of {@code faults} was in effect at {@code end}, or in the {@code leadNs} before it. */

@@ -66,6 +66,10 @@ public record Fact(
         LINK_HOLD(Category.UNREACHABLE, PROVEN, "messages that the harness held for %s"),
         /** From the start of a winning claim in a race until its report, in which the harness holds its replies. */
         CLAIM_HOLD(Category.UNREACHABLE, PROVEN, "a claim that was held for %s"),
+        /** A pause or an isolation. It touches only the executors that the member served. */
+        MEMBER_HOLD(Category.UNREACHABLE, PROVEN, "a pause or an isolation of its serving member of %s"),
+        /** It touches no executor whose workflow went on meanwhile, since the store then needs no such link to serve it. */
+        MEMBER_LINK_HOLD(Category.UNREACHABLE, PROVEN, "links between members that the harness held for %s"),
         /** One framed request, which is normally answered at once, waited for all of {@code takeoverTimeout}. */
         SLOW_STORE(Category.UNREACHABLE, PROVEN, "a request that a service left unanswered for %s"),
         AGENT_STALL(Category.UNREACHABLE, POSSIBLE, "a stall of the lab's agent of %s"),
@@ -83,6 +87,8 @@ public record Fact(
         /** From a crash until the services are recorded ready. */
         SERVICE_OUTAGE(Category.OUTAGE, PROVEN, "a service outage"),
 
+        /** From the exit of one member among several until it is ready. It touches only the executors that it served. */
+        MEMBER_OUTAGE(Category.OUTAGE, PROVEN, "a crash of its serving member"),
         RESET(Category.CONNECTION_END, PROVEN, "a connection that the harness reset"),
         CLOSED_HOLD(Category.CONNECTION_END, PROVEN, "a connection that was closed while the harness held its traffic"),
         /** The peer knew the workflow, and a request of the executor to it failed. */
@@ -142,6 +148,10 @@ public record Fact(
 
         public boolean delaysStore() {
             return category == Category.UNREACHABLE || category == Category.OUTAGE;
+        }
+
+        public boolean hitsMembers() {
+            return this == MEMBER_HOLD || this == MEMBER_LINK_HOLD || this == MEMBER_OUTAGE;
         }
 
         public boolean isLabStall() {

@@ -21,21 +21,24 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Topology;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.protocol.manifest.Capability;
-import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -50,6 +53,7 @@ public final class ProcessFacts {
     private final List<Fact> serviceOutages = new ArrayList<>();
     private final List<Fact> hostExits = new ArrayList<>();
     private final List<Fact> clockSkews = new ArrayList<>();
+    private final Map<Fact, NodeId> membersByFact = new HashMap<>();
 
     /** {@code claimShapes} are those of the requests whose replies decide who wins a race. */
     public ProcessFacts(Plan plan, RunLog log, Set<String> claimShapes) {
@@ -115,6 +119,20 @@ public final class ProcessFacts {
         return serviceOutages.stream().filter(outage -> outage.kind() == Kind.SERVICE_OUTAGE);
     }
 
+    /** Streams the outages of all services and of single members. */
+    public Stream<Fact> streamOutages() {
+        return serviceOutages.stream().filter(outage -> outage.kind().getCategory() == Fact.Category.OUTAGE);
+    }
+
+    Stream<Fact> streamMemberFaults() {
+        return serviceOutages.stream().filter(fact -> fact.kind().hitsMembers());
+    }
+
+    /** Returns the member that {@code fact} hit, if it hit one alone. */
+    public Optional<NodeId> findMember(Fact fact) {
+        return Optional.ofNullable(membersByFact.get(fact));
+    }
+
     public boolean overlapsAgentStall(Fact fact) {
         return byAgent.getOrDefault(fact.agent(), List.of()).stream()
                 .anyMatch(stall ->
@@ -154,6 +172,13 @@ public final class ProcessFacts {
             Fact outage = new Fact(Kind.SERVICE_OUTAGE, null, start.getAgent(), period, records);
             addFact(outage);
             addDowntime(plan, log, outage, landing);
+        }
+        NodeId member = start.event().member();
+        if (member != null) {
+            Kind kind = fault.kind().endsProcess() ? Kind.MEMBER_OUTAGE : Kind.MEMBER_HOLD;
+            addMemberFact(member, new Fact(kind, null, start.getAgent(), period, records));
+        } else if (fault.role() == Fault.Role.MEMBER_LINKS) {
+            addFact(new Fact(Kind.MEMBER_LINK_HOLD, null, start.getAgent(), period, records));
         }
         for (Sender target : start.event().targets()) {
             listKinds(fault).forEach(kind -> addFact(new Fact(kind, target, start.getAgent(), period, records)));
@@ -199,14 +224,21 @@ public final class ProcessFacts {
                     exit,
                     readiness.stream().filter(ready -> ready.event().service().equals(service)));
             Fact outage = Fact.createDetected(Kind.SERVICE_OUTAGE, null, exit, detectionDelayNs, endNs);
-            addFact(outage);
-            if (plan.getManifest().services().stream()
-                            .mapToInt(ServiceSpec::countMembers)
-                            .sum()
-                    == 1) {
+            if (plan.getManifest().hasSeveralMembers()) {
+                Topology topology = new Topology(plan.getManifest(), 0);
+                NodeId.listMembers(plan.getManifest()).stream()
+                        .filter(member -> topology.formatName(member).equals(service))
+                        .forEach(member -> addMemberFact(member, outage.withKind(Kind.MEMBER_OUTAGE)));
+            } else {
+                addFact(outage);
                 addDowntime(plan, log, outage, exit);
             }
         }
+    }
+
+    private void addMemberFact(NodeId member, Fact fact) {
+        membersByFact.put(fact, member);
+        addFact(fact);
     }
 
     /** Adds the time from the {@code exit} of all services until the first is started. Peers may grant claims without them. */

@@ -65,7 +65,7 @@ public record RunHistory(
                 new Incarnations(run, plan, log),
                 processFacts,
                 linkFacts,
-                new ConnectionFacts(plan, log, clocks, processFacts, linkFacts));
+                new ConnectionFacts(plan, log, clocks, processFacts, linkFacts, streams.getServingMembers()));
     }
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {

@@ -29,6 +29,7 @@ import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFacts;
+import dev.effectcert.verdict.facts.ServingMembers;
 import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
@@ -69,7 +70,7 @@ public final class StepHistories {
         clocks = new Clocks(log.listEvents(ClockMarker.class));
         facts = new ProcessFacts(plan, log, Set.of());
         links = new LinkFacts(plan, log, facts);
-        connections = new ConnectionFacts(plan, log, clocks, facts, links);
+        connections = new ConnectionFacts(plan, log, clocks, facts, links, new ServingMembers(plan));
         for (EvidenceRecord record : records) {
             int step = record.getStep();
             if (step >= 0) {

@@ -10,10 +10,12 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.ClaimBounds;
+import dev.effectcert.verdict.facts.ServingMembers;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -41,8 +43,10 @@ public final class StreamSummary {
     private final long[] lastRequestNsByAgent;
     private final long[] lastClosingAttemptNsByAgent;
     private final BitSet closingSteps;
+    private final ServingMembers servingMembers;
 
-    private StreamSummary(int agentCount, BitSet closingSteps) {
+    private StreamSummary(int agentCount, BitSet closingSteps, ServingMembers servingMembers) {
+        this.servingMembers = servingMembers;
         this.closingSteps = closingSteps;
         lastClosingAttemptNsByAgent = new long[agentCount];
         lastRequestNsByAgent = new long[agentCount];
@@ -57,13 +61,14 @@ public final class StreamSummary {
                 .filter(PlannedWorkflow::isClosing)
                 .flatMapToInt(RunHistory::streamSteps)
                 .forEach(closingSteps::set);
+        ServingMembers servingMembers = new ServingMembers(source.getPlan());
         Map<Thread, StreamSummary> summariesByThread = new ConcurrentHashMap<>();
         Supplier<Consumer<EvidenceRecord>> consumers = () -> {
             StreamSummary summary = summariesByThread.computeIfAbsent(
-                    Thread.currentThread(), _ -> new StreamSummary(agentCount, closingSteps));
+                    Thread.currentThread(), _ -> new StreamSummary(agentCount, closingSteps, servingMembers));
             return record -> summary.addRecord(record, steps, sample, claimBounds);
         };
-        StreamSummary total = new StreamSummary(agentCount, closingSteps);
+        StreamSummary total = new StreamSummary(agentCount, closingSteps, servingMembers);
         total.defects.addAll(source.getRun().listStreams().parallelStream()
                 .flatMap(stream ->
                         source
@@ -110,6 +115,7 @@ public final class StreamSummary {
                 addInvalidRequest(record.id(), request);
             }
             case WorkflowNamed naming -> claimBounds.addRecord(naming, record.timeNs());
+            case MemberServed served -> servingMembers.addRecord(served, record.timeNs());
             case ClaimEvent _, AttemptRefused _, AbortedRequest _, LatencySample _ -> {}
             default -> runRecords.add(record);
         }
@@ -139,6 +145,10 @@ public final class StreamSummary {
             lastClosingAttemptNsByAgent[agent] =
                     Math.max(lastClosingAttemptNsByAgent[agent], other.lastClosingAttemptNsByAgent[agent]);
         }
+    }
+
+    public ServingMembers getServingMembers() {
+        return servingMembers;
     }
 
     /** Lists the defects of the streams, each with its stream's name. */

@@ -22,7 +22,7 @@ final class CompletionWriteRule {
                 handover.owner().streamHolds().filter(hold -> hold.period().getLengthNs() >= requiredNs);
         Stream<Fact> delays = handover.owner()
                 .streamStoreDelays()
-                .filter(delay -> delay.kind() != Kind.SERVICE_OUTAGE)
+                .filter(delay -> delay.kind().getCategory() != Fact.Category.OUTAGE)
                 .filter(delay -> delay.kind() != Kind.CLAIM_HOLD && delay.kind() != Kind.SLOW_CLAIM);
         return Stream.concat(
                 streamTimeouts(handover, TYPE, longHolds, timeouts.stallNs()),

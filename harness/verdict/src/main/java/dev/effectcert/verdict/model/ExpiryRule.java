@@ -32,7 +32,7 @@ record ExpiryRule(Rule rule, long timeoutNs) {
     /** The writes of a workflow's owner succeed until another host notices the expiry, so it can lose a later step. */
     private Stream<Loss> streamEarlierExpiries(Handover handover) {
         Ownership owner = handover.owner();
-        return Stream.concat(owner.streamHolds(), owner.streamFacts(Kind.SERVICE_OUTAGE))
+        return Stream.concat(owner.streamHolds(), owner.streamFacts(Kind.SERVICE_OUTAGE, Kind.MEMBER_OUTAGE))
                 .filter(hold -> handover.continuesWorkflow() && hold.period().getLengthNs() >= timeoutNs)
                 .filter(hold -> owner.claim().workflowLeaseNs() < hold.getStartNs() + timeoutNs)
                 .filter(hold -> hold.getStartNs() + timeoutNs <= handover.claimNs())

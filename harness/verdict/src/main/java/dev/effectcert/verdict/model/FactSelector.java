@@ -32,6 +32,7 @@ final class FactSelector {
     private final List<Fact> claims;
     private final Premises premises;
     private final Map<RecordId, Fact> anomalies;
+    private final MemberFactFilter memberFilter;
 
     FactSelector(RunHistory history, StepRecords step, Premises premises) {
         this.history = history;
@@ -39,6 +40,7 @@ final class FactSelector {
         this.premises = premises;
         timeouts = premises.timeouts();
         certainty = premises.certainty();
+        memberFilter = new MemberFactFilter(history, step, timeouts.stallNs());
         anomalies = step.indexAckAnomalies();
         claims = new ArrayList<>(step.listHolds());
         claims.removeIf(hold -> hold.kind() == Kind.GATE_HOLD);
@@ -51,7 +53,9 @@ final class FactSelector {
         TimeRange window = new TimeRange(claimNs - timeouts.getSettlementNs(), findLastRecordNs(agent));
         List<Fact> selected = new ArrayList<>();
         Consumer<Fact> selector = fact -> {
-            if (fact.sender() == null || executor.equals(fact.sender())) {
+            if (fact.sender() == null
+                    ? memberFilter.touchesExecutor(fact, executor, agent)
+                    : executor.equals(fact.sender())) {
                 addFact(
                         classifyReset(classifyReplyHold(fact, startNs, attempts), executor, activity),
                         agent,

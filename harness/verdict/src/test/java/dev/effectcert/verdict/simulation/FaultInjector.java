@@ -75,6 +75,8 @@ final class FaultInjector implements Gateway.AnchorListener {
             case EXECUTOR -> hosts.get(hit.process().sender.host());
             case HOST_SET -> hosts.get(fault.hosts().getFirst());
             case SERVICES -> null;
+            case MEMBER, STANDBY_MEMBER, MEMBER_LINKS ->
+                throw new IllegalArgumentException("the simulated store has one member");
         };
         boolean isAvailable = host == null
                 ? server.isUp()

@@ -96,7 +96,9 @@ final class Workload {
     }
 
     private Fault drawFault(PlannedWorkflow workflow, int step) {
-        Role role = random.drawBoolean(0.7) ? Role.EXECUTOR : random.drawConstant(Role.class);
+        Role role = random.drawBoolean(0.7)
+                ? Role.EXECUTOR
+                : random.drawElement(List.of(Role.EXECUTOR, Role.HOST_SET, Role.SERVICES));
         Kind kind = role == Role.SERVICES ? Kind.CRASH : random.drawConstant(Kind.class);
         if (role != Role.SERVICES && random.drawBoolean(0.5)) {
             kind = design.mutation().findTrigger().orElse(kind);

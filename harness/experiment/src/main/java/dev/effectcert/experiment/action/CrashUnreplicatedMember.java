@@ -1,0 +1,47 @@
+package dev.effectcert.experiment.action;
+
+import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the links between members while the workflow goes on. At the release, the serving member crashes with all that it has not
+ * replicated, and stays down for as long as a failover may take. It then returns with its old role on its disk.
+ */
+final class CrashUnreplicatedMember implements Action {
+    private final ActionContext context;
+    private final Action hold;
+    private @Nullable Crash crash;
+
+    private record Crash(Action action, Stopwatch age) {}
+
+    CrashUnreplicatedMember(ActionContext context) {
+        this.context = context;
+        hold = MemberFaults.holdLinks(context);
+    }
+
+    @Override
+    public Status confirmAction() {
+        return hold.confirmAction();
+    }
+
+    @Override
+    public boolean holdsOwners() {
+        return false;
+    }
+
+    @Override
+    public boolean healAction() {
+        if (crash == null) {
+            NodeId member = context.cell().getServingMember(context.getHost());
+            crash = new Crash(
+                    new ProcessFault(context.cell().injectMemberFault(Fault.Kind.CRASH, member, context.getStep())),
+                    context.startStopwatch());
+        }
+        return crash.action().confirmAction() != Status.PENDING
+                && hold.healAction()
+                && crash.age().hasReached(context.times().getHoldTimeout())
+                && crash.action().healAction();
+    }
+}

@@ -1,0 +1,27 @@
+package dev.effectcert.experiment.action;
+
+import dev.effectcert.experiment.cell.CellFault;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Release;
+import java.util.Objects;
+
+/** Creates the actions on one member of a service, and on the links between members. */
+final class MemberFaults {
+    private MemberFaults() {}
+
+    /** In the longest fault, the owner continues, to show what an isolated member lets it do. */
+    static Action applyToMember(Fault.Kind kind, Injection injection, ActionContext context) {
+        NodeId member = Objects.requireNonNullElseGet(
+                injection.member(), () -> context.cell().getServingMember(context.getHost()));
+        CellFault fault = context.cell().injectMemberFault(kind, member, context.getStep());
+        return new ProcessFault(fault, /* holdsOwners= */ injection.release() != Release.RECOVERY_DEADLINE);
+    }
+
+    static Action holdLinks(ActionContext context) {
+        return new ProcessFault(
+                context.cell().injectMemberFault(Fault.Kind.PARTITION, null, context.getStep()),
+                /* holdsOwners= */ false);
+    }
+}

@@ -1,0 +1,48 @@
+package dev.effectcert.experiment.fault;
+
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.experiment.run.Deployment;
+import dev.effectcert.experiment.run.Members;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.supervisor.engine.Service;
+import dev.effectcert.supervisor.task.TaskScope;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the faults of members, in a cell or in the main deployment. Thread-safe. */
+public record MemberFaultInjector(Deployment deployment, FaultLog log, TaskScope tasks) {
+    /** Chooses the target of {@code fault} by its role. {@code host} got the workflow at which it is anchored. */
+    Optional<ActiveFault> injectLoadFault(Fault fault, int host) {
+        Members members = deployment.getMembers();
+        Optional<NodeId> member = fault.role() == Fault.Role.STANDBY_MEMBER
+                ? members.chooseStandbyMember(fault.id())
+                : Optional.of(members.chooseServingMember(host));
+        if (member.isEmpty()) {
+            log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
+        }
+        return member.flatMap(target -> injectFault(fault, target));
+    }
+
+    /**
+     * Returns empty if {@code fault} was skipped.
+     *
+     * @param member null for a hold of the links between all members
+     */
+    public Optional<ActiveFault> injectFault(Fault fault, @Nullable NodeId member) {
+        // A member may exit upon its isolation, and is then restarted at once.
+        List<Service> targets = member == null || fault.kind() == Fault.Kind.PARTITION
+                ? List.of()
+                : List.of(deployment.getMember(member));
+        List<Service> reserved = targets.stream().filter(Service::tryReserve).toList();
+        if (reserved.size() < targets.size() || !log.recordStart(new FaultStarted(fault.id(), List.of(), member))) {
+            reserved.forEach(Service::releaseReservation);
+            log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
+            return Optional.empty();
+        }
+        AppliedFault applied = AppliedFault.applyToMembers(fault, member, deployment);
+        return Optional.of(new ActiveFault(fault, targets, List.of(applied), /* wasAnchorHeld= */ false, log, tasks));
+    }
+}

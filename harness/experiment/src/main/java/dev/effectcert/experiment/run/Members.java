@@ -1,0 +1,37 @@
+package dev.effectcert.experiment.run;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.proxy.MemberLinks;
+import dev.effectcert.proxy.monitor.MemberMonitor;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The members of one deployment's services, as this agent's proxy sees them. */
+public record Members(List<NodeId> ids, MemberLinks links, MemberMonitor monitor) {
+    static Members observeLinks(Manifest manifest, MemberLinks links, Recorder recorder) {
+        MemberMonitor monitor = new MemberMonitor(recorder);
+        if (manifest.hasSeveralMembers()) {
+            links.setObserverFactory(monitor::observeLink);
+        }
+        return new Members(NodeId.listMembers(manifest), links, monitor);
+    }
+
+    /** Returns one of the members that have served no workflow. Consecutive values of {@code ordinal} take them in turn. */
+    public Optional<NodeId> chooseStandbyMember(int ordinal) {
+        Set<NodeId> servingMembers = monitor.listServingMembers();
+        List<NodeId> standbyMembers =
+                ids.stream().filter(member -> !servingMembers.contains(member)).toList();
+        // Without a visible id, any member may be serving.
+        return servingMembers.isEmpty() || standbyMembers.isEmpty()
+                ? Optional.empty()
+                : Optional.of(standbyMembers.get(ordinal % standbyMembers.size()));
+    }
+
+    /** Returns the member that serves {@code host}, or the first if the host has exchanged no data with any. */
+    public NodeId chooseServingMember(int host) {
+        return monitor.findServingMember(host).orElseGet(ids::getFirst);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.effectcert.plan.experiment;
+
+import static dev.effectcert.plan.experiment.ActionKind.CRASH_MEMBER;
+import static dev.effectcert.plan.experiment.ActionKind.CRASH_UNREPLICATED_MEMBER;
+import static dev.effectcert.plan.experiment.ActionKind.HOLD_MEMBER_LINKS;
+import static dev.effectcert.plan.experiment.ActionKind.HOLD_STEP;
+import static dev.effectcert.plan.experiment.ActionKind.ISOLATE_MEMBER;
+import static dev.effectcert.plan.experiment.ActionKind.PAUSE_MEMBER;
+import static dev.effectcert.plan.experiment.Enumerator.createCrash;
+import static dev.effectcert.plan.experiment.Enumerator.createExperiment;
+import static dev.effectcert.plan.experiment.Release.AT_ONCE;
+import static dev.effectcert.plan.experiment.Release.COMPLETION;
+import static dev.effectcert.plan.experiment.Release.PAST_TIMEOUTS;
+import static dev.effectcert.plan.experiment.Release.RECOVERY_DEADLINE;
+import static dev.effectcert.plan.experiment.WorkflowShape.TWO_STEPS;
+
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The faults of single members of the services, and of the links between members. A pass needs all of them. */
+final class MemberEnumerator {
+    private static final Point FIRST_GATE = Point.atStep(Kind.GATE, 0);
+    private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);
+    private static final Point SECOND_GATE = Point.atStep(Kind.GATE, 1);
+    private static final Point SECOND_EFFECT = Point.atStep(Kind.EFFECT, 1);
+
+    private MemberEnumerator() {}
+
+    static List<Experiment> listExperiments(Manifest manifest, Trace trace) {
+        if (!manifest.hasSeveralMembers() || !trace.base().equals(createExperiment(TWO_STEPS))) {
+            return List.of();
+        }
+        return Stream.of(
+                        trace.points().stream()
+                                .filter(trace::isDeterministic)
+                                .flatMap(MemberEnumerator::streamServingFaults)
+                                .map(fault -> createExperiment(TWO_STEPS, fault)),
+                        NodeId.listMembers(manifest).stream().flatMap(MemberEnumerator::streamNamedFaults),
+                        streamTakeovers(manifest))
+                .flatMap(experiments -> experiments)
+                .toList();
+    }
+
+    /**
+     * A member that is held until the completion returns as a stale primary, and only then does its owner leave the gate.
+     * An isolated one can complete the workflow by itself, so it stays isolated for as long as a failover may take.
+     */
+    private static Stream<Injection> streamServingFaults(Point point) {
+        Injection unreplicatedCrash = new Injection(point, CRASH_UNREPLICATED_MEMBER, COMPLETION);
+        Stream<Injection> inFlightFaults = Stream.of(
+                new Injection(point, CRASH_MEMBER, AT_ONCE),
+                new Injection(point, CRASH_MEMBER, COMPLETION),
+                new Injection(point, PAUSE_MEMBER, COMPLETION),
+                new Injection(point, ISOLATE_MEMBER, RECOVERY_DEADLINE));
+        return switch (point.kind()) {
+            // Any other fault at a request leaves nearly the same state as at the neighbouring replies.
+            case REQUEST -> Stream.of(unreplicatedCrash);
+            case GATE -> Stream.concat(inFlightFaults, Stream.of(unreplicatedCrash));
+            case REPLY, PUSH, EFFECT -> inFlightFaults;
+            case COMPLETION -> Stream.of(new Injection(point, CRASH_MEMBER, RECOVERY_DEADLINE));
+            default -> Stream.empty();
+        };
+    }
+
+    /** The sample for the members that need not serve the owner: a follower, a monitor, or a store behind a server. */
+    private static Stream<Experiment> streamNamedFaults(NodeId member) {
+        return Stream.concat(
+                Stream.of(CRASH_MEMBER, PAUSE_MEMBER, ISOLATE_MEMBER)
+                        .map(action -> new Experiment(
+                                TWO_STEPS,
+                                Precondition.SETTLED_STEP,
+                                List.of(new Injection(SECOND_GATE, action, PAST_TIMEOUTS, member)))),
+                Stream.of(createExperiment(TWO_STEPS, new Injection(FIRST_EFFECT, CRASH_MEMBER, AT_ONCE, member))));
+    }
+
+    /** A successor that reads from a lagging replica misses a claim, or the checkpoint of a settled step. */
+    private static Stream<Experiment> streamTakeovers(Manifest manifest) {
+        Injection firstHold = new Injection(FIRST_GATE, HOLD_MEMBER_LINKS, COMPLETION);
+        return Stream.of(
+                createExperiment(TWO_STEPS, firstHold, createCrash(manifest, FIRST_EFFECT)),
+                createExperiment(
+                        TWO_STEPS,
+                        new Injection(SECOND_GATE, HOLD_MEMBER_LINKS, COMPLETION),
+                        createCrash(manifest, SECOND_EFFECT)),
+                createExperiment(
+                        TWO_STEPS,
+                        firstHold,
+                        new Injection(SECOND_GATE, HOLD_STEP, PAST_TIMEOUTS),
+                        createCrash(manifest, SECOND_EFFECT)));
+    }
+}

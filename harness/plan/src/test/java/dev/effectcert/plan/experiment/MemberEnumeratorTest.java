@@ -1,0 +1,86 @@
+package dev.effectcert.plan.experiment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MemberEnumeratorTest {
+    private static final String STORE = "{name: store, command: [store]}";
+    private static final String REPLICATED_STORE = "{name: store, command: [store], replicas: 3}";
+    private static final Point CLAIM_REPLY = new Point(Point.Kind.REPLY, 0, "claim ?", Point.Filter.NAMES_WORKFLOW);
+    private static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
+    private static final Point EFFECT = Point.atStep(Point.Kind.EFFECT, 0);
+    private static final Point WRITE = new Point(Point.Kind.REQUEST, 1, "complete ?", Point.Filter.NAMES_WORKFLOW);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void shouldEnumerateNoFaultOfAMemberIfThereIsOnlyOne() throws IOException {
+        assertThat(listRequired(STORE))
+                .isNotEmpty()
+                .noneMatch(experiment -> experiment.describeExperiment().contains("member"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {REPLICATED_STORE, STORE + ", {name: replica, command: [replica]}"})
+    void shouldRequireEachFaultOfTheServingMemberAtEachPoint(String services) throws IOException {
+        List<Injection> faults = listFaults(services).stream()
+                .filter(fault -> fault.member() == null)
+                .toList();
+
+        for (ActionKind action : List.of(ActionKind.CRASH_MEMBER, ActionKind.PAUSE_MEMBER, ActionKind.ISOLATE_MEMBER)) {
+            assertThat(faults)
+                    .filteredOn(fault -> fault.action() == action)
+                    .extracting(Injection::point)
+                    .contains(CLAIM_REPLY, GATE, EFFECT);
+        }
+        assertThat(faults)
+                .contains(
+                        new Injection(WRITE, ActionKind.CRASH_UNREPLICATED_MEMBER, Release.COMPLETION),
+                        new Injection(GATE, ActionKind.HOLD_MEMBER_LINKS, Release.COMPLETION),
+                        new Injection(Point.COMPLETION, ActionKind.CRASH_MEMBER, Release.RECOVERY_DEADLINE));
+    }
+
+    @Test
+    void shouldRequireFaultsOfEveryMemberByName() throws IOException {
+        assertThat(listFaults(REPLICATED_STORE))
+                .filteredOn(fault -> NodeId.ofMember("store", 2).equals(fault.member()))
+                .extracting(Injection::describeAction)
+                .containsExactlyInAnyOrder(
+                        "crash member 2 of store",
+                        "crash member 2 of store for longer than a lease",
+                        "pause member 2 of store for longer than a lease",
+                        "isolate member 2 of store from the other members for longer than a lease");
+    }
+
+    private List<Injection> listFaults(String services) throws IOException {
+        return listRequired(services).stream()
+                .flatMap(experiment -> experiment.injections().stream())
+                .toList();
+    }
+
+    private List<Experiment> listRequired(String services) throws IOException {
+        String yaml = """
+                name: example
+                guarantee: effectively-once
+                timings: {takeoverTimeout: 2s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 5s}
+                host: {command: [host]}
+                services: [%s]
+                """.formatted(services);
+        Manifest manifest = Manifests.load(Files.writeString(directory.resolve("engine.yaml"), yaml));
+        List<Point> points = List.of(Point.SUBMISSION, CLAIM_REPLY, GATE, EFFECT, WRITE, Point.COMPLETION);
+        return Enumerator.listRequired(
+                manifest, new Trace(Enumerator.listBases(manifest, 1).getFirst(), points, true, false));
+    }
+}

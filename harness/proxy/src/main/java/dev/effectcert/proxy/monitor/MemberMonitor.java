@@ -1,0 +1,90 @@
+package dev.effectcert.proxy.monitor;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
+import dev.effectcert.plan.Link;
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.proxy.ConnectionObserver;
+import io.netty.buffer.ByteBuf;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+
+/** Records which members of one deployment serve each workflow, from the ids in the traffic. Thread-safe. */
+public final class MemberMonitor {
+    private final Recorder recorder;
+    private final Set<MemberServed> records = ConcurrentHashMap.newKeySet();
+    private final Set<NodeId> servingMembers = ConcurrentHashMap.newKeySet();
+    private final Map<NodeId, NodeId> servingMembersByClient = new ConcurrentHashMap<>();
+    private final Map<NodeId, NodeId> contactedMembersByClient = new ConcurrentHashMap<>();
+
+    public MemberMonitor(Recorder recorder) {
+        this.recorder = recorder;
+    }
+
+    /** At least one end of {@code link} is a member. */
+    public ConnectionObserver observeLink(Link link) {
+        if (link.target().namesHost()) {
+            return new TrafficObserver(link.target(), link.source());
+        }
+        // The members of one service replicate to each other, which serves nobody.
+        return Objects.equals(link.source().service(), link.target().service())
+                ? ConnectionObserver.NONE
+                : new TrafficObserver(link.source(), link.target());
+    }
+
+    /**
+     * Returns the member whose link with {@code host} carried the latest workflow id or, if no link has shown one, the latest
+     * data.
+     */
+    public Optional<NodeId> findServingMember(int host) {
+        NodeId client = NodeId.ofHost(host);
+        return Optional.ofNullable(servingMembersByClient.getOrDefault(client, contactedMembersByClient.get(client)));
+    }
+
+    /** Lists the members that have served any workflow. */
+    public Set<NodeId> listServingMembers() {
+        return Set.copyOf(servingMembers);
+    }
+
+    private void noteWorkflow(NodeId client, NodeId member, long workflow) {
+        if (workflow > Integer.MAX_VALUE) {
+            return;
+        }
+        servingMembersByClient.put(client, member);
+        MemberServed record = new MemberServed(client, member, (int) workflow);
+        if (records.add(record)) {
+            servingMembers.add(member);
+            recorder.recordEvent(record);
+        }
+    }
+
+    private final class TrafficObserver implements ConnectionObserver {
+        private final NodeId client;
+        private final NodeId member;
+        private final WorkflowIdScanner requestScanner;
+        private final WorkflowIdScanner replyScanner;
+
+        TrafficObserver(NodeId client, NodeId member) {
+            this.client = client;
+            this.member = member;
+            LongConsumer workflowConsumer = workflow -> noteWorkflow(client, member, workflow);
+            requestScanner = new WorkflowIdScanner(workflowConsumer);
+            replyScanner = new WorkflowIdScanner(workflowConsumer);
+        }
+
+        @Override
+        public void onData(boolean fromClient, ByteBuf data) {
+            if (!servingMembersByClient.containsKey(client)) {
+                contactedMembersByClient.put(client, member);
+            }
+            // A replica that is a service of its own opens the connection on which it receives every write.
+            if (fromClient || client.namesHost()) {
+                data.forEachByte(fromClient ? requestScanner : replyScanner);
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.effectcert.verdict.facts;
+
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.protocol.manifest.ServiceSpec;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Which members served each workflow, for whom and since when. A run can have a record for each step, so each takes two longs.
+ * All scanning threads add records; queries follow the last of them.
+ */
+public final class ServingMembers {
+    /** Stands for every client that is a member of another service. */
+    private static final int MEMBER_CLIENT = -1;
+
+    private final List<NodeId> members;
+    private final Set<String> unreplicatedServices;
+    private final Set<Long> usedLinks = ConcurrentHashMap.newKeySet();
+
+    /** Each list holds pairs of an encoded link and the time of its record. */
+    private final Map<Integer, LongArrayList> linksByWorkflow = new ConcurrentHashMap<>();
+
+    public ServingMembers(Plan plan) {
+        members = NodeId.listMembers(plan.getManifest());
+        unreplicatedServices = plan.getManifest().services().stream()
+                .filter(service -> service.countMembers() == 1)
+                .map(ServiceSpec::name)
+                .collect(Collectors.toSet());
+    }
+
+    public void addRecord(MemberServed record, long timeNs) {
+        long link = encodeLink(record.client().namesHost() ? record.client().index() : MEMBER_CLIENT, record.member());
+        usedLinks.add(link);
+        LongArrayList links = linksByWorkflow.computeIfAbsent(record.workflow(), _ -> new LongArrayList());
+        synchronized (links) {
+            links.add(link);
+            links.add(timeNs);
+        }
+    }
+
+    /** Returns whether {@code member} had served {@code workflow} for {@code host} by {@code timeNs}, on that host's clock. */
+    public boolean hasServedHost(NodeId member, PlannedWorkflow workflow, int host, long timeNs) {
+        return hasLink(workflow, encodeLink(host, member), timeNs);
+    }
+
+    /** Returns whether another service had sent {@code workflow} to {@code member} by {@code timeNs}, on the services' clock. */
+    public boolean hasServedService(NodeId member, PlannedWorkflow workflow, long timeNs) {
+        return hasLink(workflow, encodeLink(MEMBER_CLIENT, member), timeNs);
+    }
+
+    /**
+     * Returns whether a host can depend on {@code member} without showing a workflow's id to it. That is so for a service that has
+     * no other member, such as one for heartbeats, and for every member if the traffic shows no id at all.
+     */
+    public boolean mayServeUnseen(NodeId member) {
+        return usedLinks.isEmpty() || unreplicatedServices.contains(member.service());
+    }
+
+    /** Returns whether {@code host} can have sent a renewal or a write to {@code member} at any time. */
+    boolean mayHaveServed(NodeId member, int host) {
+        return mayServeUnseen(member) || usedLinks.contains(encodeLink(host, member));
+    }
+
+    private boolean hasLink(PlannedWorkflow workflow, long link, long timeNs) {
+        LongArrayList links = linksByWorkflow.get(workflow.index());
+        for (int index = 0; links != null && index < links.size(); index += 2) {
+            if (links.getLong(index) == link && links.getLong(index + 1) <= timeNs) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private long encodeLink(int client, NodeId member) {
+        return ((long) client << Integer.SIZE) + members.indexOf(member);
+    }
+}

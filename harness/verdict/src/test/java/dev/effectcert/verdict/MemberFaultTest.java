@@ -1,0 +1,205 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
+import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The service "store" has three members, of which the first serves host A. The service "locks" has one. */
+class MemberFaultTest {
+    private static final NodeId PRIMARY = NodeId.ofMember("store", 0);
+    private static final NodeId FOLLOWER = NodeId.ofMember("store", 1);
+    private static final NodeId LOCKS = NodeId.ofMember("locks", 0);
+    private static final long START_MS = 20;
+    private static final long END_MS = 9000;
+
+    private final StepScript script = scriptStep();
+
+    @Test
+    void shouldExplainARepeatByTheCrashOfTheServingMember() {
+        injectFault(Fault.Kind.CRASH, PRIMARY);
+
+        Finding repeat = repeatStep().getRepeat();
+
+        assertThat(repeat.reason()).isEqualTo(Reason.AVOIDABLE_REPEAT);
+        assertThat(repeat.message()).contains("a crash of its serving member (rule service-outage)");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "PARTITION"})
+    void shouldExplainATakeoverByAHoldOfTheServingMember(Fault.Kind kind) {
+        injectFault(kind, PRIMARY);
+
+        Finding repeat = repeatStep().getRepeat();
+
+        assertThat(repeat.reason()).isEqualTo(Reason.EXPLAINED_REPEAT);
+        assertThat(repeat.message()).contains("its serving member", "(rule lease-expiry)");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CRASH", "PAUSE", "PARTITION"})
+    void shouldLetNoFaultOfAFollowerExcuseARepeat(Fault.Kind kind) {
+        injectFault(kind, FOLLOWER);
+        endConnection(FOLLOWER, RequestState.IDLE);
+
+        repeatStep().assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldLetNoFaultExcuseARepeatIfItsMemberServedOnlyAnotherHost() {
+        serveWorkflow(NodeId.ofHost(B.host()), FOLLOWER);
+        injectFault(Fault.Kind.CRASH, FOLLOWER);
+
+        repeatStep().assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldLeaveDoubtIfARequestFailedDuringTheCrashOfAFollower() {
+        injectFault(Fault.Kind.CRASH, FOLLOWER);
+        endConnection(FOLLOWER, RequestState.PENDING);
+
+        repeatStep().assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldLeaveDoubtIfRequestsWaitedDuringThePauseOfAFollower() {
+        injectFault(Fault.Kind.PAUSE, FOLLOWER);
+
+        repeatStep().delayService(A, "WAIT ?", START_MS, 2500, 500).assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CRASH", "PAUSE", "PARTITION"})
+    void shouldLetNoFaultOfTheServingMemberExcuseACompletedStep(Fault.Kind kind) {
+        injectFault(kind, PRIMARY);
+
+        repeatStep().completeWorkflow(START_MS - 5).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatByTheCrashOfAServiceBehindTheServingMember() {
+        serveWorkflow(PRIMARY, LOCKS);
+        injectFault(Fault.Kind.CRASH, LOCKS);
+
+        repeatStep().assertRepeat(Reason.AVOIDABLE_REPEAT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"IDLE", "PENDING"})
+    void shouldTakeOnlyAFailedRequestAsProofThatAnUnreplicatedServiceWasInUse(RequestState state) {
+        injectFault(Fault.Kind.CRASH, LOCKS);
+        endConnection(LOCKS, state);
+
+        repeatStep().assertRepeat(state == RequestState.PENDING ? Reason.AVOIDABLE_REPEAT : Reason.UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainATakeoverByHeldLinksBetweenMembersIfTheWorkflowMadeNoProgress() {
+        holdMemberLinks();
+
+        repeatStep().assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldLetHeldLinksBetweenMembersExcuseNothingIfADependentStepBeganMeanwhile() {
+        holdMemberLinks();
+
+        repeatStep().sendNeighbor(1, A, 100).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatByTheExitOfTheServingMember() {
+        exitMember("store-0");
+
+        repeatStep().assertRepeat(Reason.AVOIDABLE_REPEAT);
+    }
+
+    @Test
+    void shouldLetTheExitOfAMemberThatServedNoHostExcuseNothing() {
+        exitMember("store-1");
+
+        repeatStep().assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldRuleOutAClaimWhileTheOnlyMemberIsDown() {
+        History.create(Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT))
+                .scriptLoadStep()
+                .sendEffect(A, "first", 10)
+                .addEvent(START_MS, new ServiceExited("store", 1))
+                .sendEffect(B, "second", 3000)
+                .addEvent(6000, new ServiceStarting("store"))
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    private static StepScript scriptStep() {
+        ObjectNode fields =
+                Json.MAPPER.valueToTree(Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT));
+        ObjectNode store = (ObjectNode) fields.at("/services/0");
+        fields.withArray("services").add(store.deepCopy().put("name", "locks"));
+        store.put("replicas", 3);
+        return History.createWithMemberFaults(Json.MAPPER.convertValue(fields, Manifest.class))
+                .scriptLoadStep(3);
+    }
+
+    private StepScript repeatStep() {
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY);
+        return script.sendEffect(A, "first", 10).sendEffect(B, "second", 3000);
+    }
+
+    private void serveWorkflow(NodeId client, NodeId member) {
+        script.addEvent(
+                1,
+                new MemberServed(
+                        client,
+                        member,
+                        script.history.plan.getWorkflowOfStep(script.step).index()));
+    }
+
+    private void injectFault(Fault.Kind kind, NodeId member) {
+        script.injectFault(
+                        fault -> fault.kind() == kind && fault.role() == Fault.Role.MEMBER, List.of(), START_MS, END_MS)
+                .history
+                .replaceEvents(
+                        FaultStarted.class,
+                        start -> script.history
+                                                .plan
+                                                .getFaults()
+                                                .get(start.fault())
+                                                .role()
+                                        == Fault.Role.MEMBER
+                                ? new FaultStarted(start.fault(), List.of(), member)
+                                : start);
+    }
+
+    private void holdMemberLinks() {
+        script.injectFault(fault -> fault.role() == Fault.Role.MEMBER_LINKS, List.of(), START_MS, END_MS);
+    }
+
+    private void exitMember(String name) {
+        script.addEvent(START_MS, new ServiceExited(name, 1)).addEvent(6000, new ServiceStarting(name));
+    }
+
+    private void endConnection(NodeId member, RequestState state) {
+        long ageNs = Duration.ofMinutes(1).toNanos();
+        script.addEvent(START_MS + 5, new ConnectionEnded(A, member, false, Initiator.TARGET, state, "request", ageNs));
+    }
+}
