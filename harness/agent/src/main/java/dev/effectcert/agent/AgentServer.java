@@ -1,15 +1,20 @@
 package dev.effectcert.agent;
 
-import dev.effectcert.agent.api.AgentEndpoints;
-import dev.effectcert.agent.api.AgentEndpoints.AssignRequest;
-import dev.effectcert.agent.api.AgentEndpoints.Caller;
-import dev.effectcert.agent.api.AgentEndpoints.DroppedAgents;
-import dev.effectcert.agent.api.AgentEndpoints.Seals;
-import dev.effectcert.agent.api.Assignment;
+import dev.effectcert.agent.api.RunAssignment;
+import dev.effectcert.agent.api.TaskEndpoints;
+import dev.effectcert.agent.api.TaskEndpoints.Position;
+import dev.effectcert.agent.api.TaskEndpoints.SyncCall;
+import dev.effectcert.agent.api.TaskEndpoints.SyncResult;
+import dev.effectcert.agent.api.task.AgentCapacity;
+import dev.effectcert.agent.api.task.SyncReply;
+import dev.effectcert.agent.api.task.SyncRequest;
+import dev.effectcert.agent.api.task.TaskOrder;
+import dev.effectcert.agent.task.TaskDeployment;
+import dev.effectcert.agent.task.TaskRunner;
+import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.proxy.TunnelServer;
 import dev.effectcert.supervisor.Machine;
-import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
@@ -19,26 +24,37 @@ import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
 import io.vertx.core.Vertx;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** An agent daemon. It serves coordinators and the tunnels of other agents on one address, for any number of runs. */
+/** An agent daemon. It serves coordinators and the tunnels of other agents on one address, for the tasks of any number of runs. */
 public final class AgentServer implements AutoCloseable {
-    private final Credentials credentials;
+    private static final Logger LOG = LoggerFactory.getLogger(AgentServer.class);
+
     private final Path dataDirectory;
-    private final Isolation isolation;
-    private final int maxCellsPerRun;
+    private final AgentLimits limits;
     private final Function<String, Collection<String>> installedFiles;
     private final JsonServer server;
-    private final JsonClient client;
-    private final TunnelServer tunnels;
-    private final RunTable runs = new RunTable();
+    private final AgentServices services;
+    private final Map<String, AssignedRun> runs = new ConcurrentHashMap<>();
+    // These three are guarded by this.
+    private final TaskRunner runner;
+    private Position position = new Position(0, 0);
+    private @Nullable ClockMarker lastMarker;
 
     /**
      * Each run gets a subdirectory of {@code dataDirectory}. The server and the tunnels run on {@code vertx}.
@@ -51,17 +67,20 @@ public final class AgentServer implements AutoCloseable {
             Address address,
             Path dataDirectory,
             Isolation isolation,
-            @Nullable Integer maxCellsPerRun,
+            AgentLimits limits,
             Function<String, Collection<String>> installedFiles) {
         this.installedFiles = installedFiles;
-        this.maxCellsPerRun = Objects.requireNonNullElse(
-                maxCellsPerRun, CellCapacity.chooseMaxCellCount(Machine.CURRENT.getCoreCount()));
-        this.isolation = isolation;
-        this.credentials = credentials;
-        this.dataDirectory = dataDirectory;
+        this.limits = limits;
+        this.dataDirectory = Uncheck.apply(Files::createDirectories, dataDirectory);
         server = new JsonServer(vertx, credentials, address);
-        client = new JsonClient(vertx, credentials);
-        tunnels = new TunnelServer(server);
+        CellCapacity capacity = new CellCapacity(
+                Objects.requireNonNullElse(
+                        limits.maxCellCount(), CellCapacity.chooseMaxCellCount(Machine.CURRENT.getCoreCount())),
+                Machine.CURRENT,
+                dataDirectory.toFile()::getUsableSpace);
+        services = new AgentServices(
+                isolation, credentials, new JsonClient(vertx, credentials), new TunnelServer(server), capacity);
+        runner = new TaskRunner(new SecureRandom().nextLong(), this::measureCapacity, this::launchTask);
         addRoutes();
     }
 
@@ -75,56 +94,31 @@ public final class AgentServer implements AutoCloseable {
         return server.start();
     }
 
-    /** Stops every run because the machine has failed, so that its engine is not blamed for the consequences. */
-    public void failRuns(String cause) {
-        runs.forEachSession(session -> session.failRun(cause));
+    public List<String> listRunIds() {
+        return runs.keySet().stream().sorted().toList();
     }
 
-    /** Releases every run, sealed or not. */
+    /** Stops every task because the machine has failed, so that no engine is blamed for the consequences. */
+    public void failRuns(String cause) {
+        runs.values().forEach(run -> run.failTasks(cause));
+    }
+
+    /** Stops every task, sealed or not. */
     @Override
     public void close() {
         server.close();
-        runs.close();
-        client.close();
+        listRunIds().forEach(this::closeRun);
+        services.client().close();
     }
 
     private void addRoutes() {
-        addCommand(AgentEndpoints.ASSIGN_RUN, this::assignRun);
-        addCommand(
-                AgentEndpoints.ENTER_PHASE,
-                request -> runs.getSession(request.caller()).getPhases().enterPhase(request.phase()));
+        server.addRoute(TaskEndpoints.SYNC_TASKS, this::syncTasks);
+        server.addRoute(TaskEndpoints.GET_POSITION, _ -> getPosition());
+        addCommand(TaskEndpoints.ASSIGN_RUN, this::assignRun);
+        server.addRoute(TaskEndpoints.LIST_LOGS, runId -> openLogs(runId).listLogs());
         server.addRoute(
-                AgentEndpoints.POLL_PROGRESS,
-                request -> runs.getSession(request.caller()).pollProgress(request.previousPoll()));
-        server.addRoute(
-                AgentEndpoints.DROP_AGENTS,
-                request -> new DroppedAgents(
-                        runs.getSession(request.caller()).getPhases().dropAgents(request.agents())));
-        addCommand(
-                AgentEndpoints.SKIP_REMAINING_WORK,
-                caller -> runs.getSession(caller).getPhases().skipRemainingWork());
-        addCommand(
-                AgentEndpoints.PASS_DRAIN_DEADLINE,
-                caller -> runs.getSession(caller).getPhases().passDrainDeadline());
-        server.addRoute(
-                RemoteScheduler.EXCHANGE_JOBS,
-                body -> runs.getSession(body.runId()).getScheduler().exchangeJobs(body.request()));
-        server.addRoute(
-                AgentEndpoints.PREPARE_SEAL, caller -> runs.getSession(caller).prepareSeal());
-        server.addRoute(
-                AgentEndpoints.CONFIRM_SEAL, caller -> runs.getSession(caller).confirmSeal());
-        addCommand(AgentEndpoints.ABORT_SEAL, caller -> runs.getSession(caller).abortSeal());
-        server.addRoute(
-                AgentEndpoints.COMMIT_SEAL,
-                caller -> new Seals(runs.getSession(caller).commitSeal().orElse(List.of())));
-        server.addRoute(
-                AgentEndpoints.FORCE_SEAL,
-                request -> new Seals(runs.getSession(request.caller()).forceSeal(request.harnessFailure())));
-        server.addRoute(AgentEndpoints.LIST_LOGS, caller -> openLogs(caller).listLogs());
-        server.addRoute(
-                AgentEndpoints.READ_LOG,
-                request -> openLogs(request.caller()).readLog(request.path(), request.offset()));
-        addCommand(AgentEndpoints.RELEASE_RUN, this::releaseRun);
+                TaskEndpoints.READ_LOG, request -> openLogs(request.runId()).readLog(request.path(), request.offset()));
+        addCommand(TaskEndpoints.RELEASE_RUN, this::releaseRun);
     }
 
     private <Q> void addCommand(Endpoint<Q, Empty> endpoint, Consumer<Q> handler) {
@@ -134,48 +128,83 @@ public final class AgentServer implements AutoCloseable {
         });
     }
 
-    private void assignRun(AssignRequest request) {
-        Assignment assignment = request.assignment();
-        String runId = request.caller().runId();
-        if (!assignment.run().runId().equals(runId)) {
-            throw new HttpStatusException(
-                    422,
-                    "the call names run " + runId + ", but its assignment names "
-                            + assignment.run().runId());
+    private synchronized SyncResult syncTasks(SyncCall call) {
+        SyncRequest request = call.request();
+        Map<Boolean, List<TaskOrder>> ordersByAssignment = request.orders().stream()
+                .collect(Collectors.partitioningBy(
+                        order -> runs.containsKey(order.id().runId())));
+        SyncReply reply = runner.applyRequest(new SyncRequest(
+                        request.epoch(), request.sequence(), ordersByAssignment.getOrDefault(true, List.of())))
+                .orElseThrow(() -> new HttpStatusException(
+                        409,
+                        "request %d of epoch %d precedes %s".formatted(request.sequence(), request.epoch(), position)));
+        position = new Position(request.epoch(), request.sequence());
+        ClockMarker marker = call.previousSync();
+        if (marker != null && !marker.equals(lastMarker)) {
+            lastMarker = marker;
+            runs.values().forEach(run -> run.recordClockMarker(marker));
         }
-        RunSession session = runs.openSession(request.caller(), () -> createSession(assignment));
-        if (!session.getAssignment().equals(assignment)) {
-            throw new HttpStatusException(422, "run " + runId + " already has a different assignment on this agent");
-        }
-        tunnels.register(session.getProxy());
+        List<String> missingRunIds = ordersByAssignment.getOrDefault(false, List.of()).stream()
+                .map(order -> order.id().runId())
+                .distinct()
+                .toList();
+        return new SyncResult(reply, System.nanoTime(), missingRunIds);
     }
 
-    private RunSession createSession(Assignment assignment) {
-        Path runDirectory = dataDirectory.resolve(assignment.run().runId());
-        if (Files.exists(runDirectory)) {
-            // A new session would write the run's streams again from sequence 0.
-            throw new HttpStatusException(
-                    404, "run " + assignment.run().runId() + " was lost when this agent restarted");
-        }
+    private synchronized Position getPosition() {
+        return position;
+    }
+
+    private TaskDeployment launchTask(TaskOrder order) {
+        return Objects.requireNonNull(runs.get(order.id().runId())).launchTask(order);
+    }
+
+    private AgentCapacity measureCapacity() {
+        CellCapacity.Offer offer = services.capacity().measureOffer();
+        return new AgentCapacity(
+                offer.slotCount(), offer.cellCount(), limits.maxHostCount(), limits.maxMainTaskCount());
+    }
+
+    private void assignRun(RunAssignment assignment) {
+        String runId = assignment.run().runId();
+        TaskDirectories directories = TaskDirectories.locateRun(dataDirectory, runId);
         if (!Files.isDirectory(Path.of(assignment.buildDirectory()))) {
             throw new HttpStatusException(
                     422, "buildDirectory " + assignment.buildDirectory() + " is not a directory on this agent");
         }
-        BuildInventory build = BuildInventory.listBuild(
-                assignment, installedFiles.apply(assignment.run().runId()));
-        return new RunSession(assignment, build, runDirectory, isolation, maxCellsPerRun, credentials, client);
+        BuildInventory build = BuildInventory.listBuild(assignment, installedFiles.apply(runId));
+        AssignedRun earlier = runs.putIfAbsent(runId, new AssignedRun(assignment, build, directories, services));
+        if (earlier != null && !earlier.getAssignment().equals(assignment)) {
+            throw new HttpStatusException(422, "run " + runId + " already has a different assignment on this agent");
+        }
     }
 
-    /** A run from before this agent's restart has no session and no processes, but still has its logs. */
-    private RunDirectory openLogs(Caller caller) {
-        Path runDirectory = dataDirectory.resolve(caller.runId());
-        return Files.exists(runDirectory) && !runs.containsRun(caller.runId())
-                ? new RunDirectory(runDirectory)
-                : runs.getSession(caller).finalizeLogs();
+    /** A run from before this agent's restart has no processes, but still has its logs. */
+    private TaskDirectories openLogs(String runId) {
+        AssignedRun run = runs.get(runId);
+        if (run != null) {
+            run.finalizeLogs();
+        }
+        return TaskDirectories.locateRun(dataDirectory, runId);
     }
 
-    private void releaseRun(Caller caller) {
-        runs.releaseSession(caller);
-        tunnels.unregister(caller.runId());
+    private void releaseRun(String runId) {
+        closeRun(runId);
+        try {
+            TaskDirectories.locateRun(dataDirectory, runId).deleteAll();
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the files of run {}", runId, e);
+        }
+    }
+
+    private void closeRun(String runId) {
+        AssignedRun run;
+        // No task of the run may be launched between the two steps.
+        synchronized (this) {
+            run = runs.remove(runId);
+        }
+        if (run != null) {
+            run.close();
+        }
     }
 }

@@ -1,6 +1,6 @@
 package dev.effectcert.agent;
 
-import dev.effectcert.agent.api.Assignment;
+import dev.effectcert.agent.api.RunAssignment;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -15,7 +15,7 @@ record BuildInventory(Path directory, List<String> names) {
      * Lists the paths of the assignment's build. A build that runs in place has no {@code installedNames}. It shares its
      * directories with files that come and go, so only the paths that its manifest lists are expected to stay.
      */
-    static BuildInventory listBuild(Assignment assignment, Collection<String> installedNames) {
+    static BuildInventory listBuild(RunAssignment assignment, Collection<String> installedNames) {
         return new BuildInventory(
                 Path.of(assignment.buildDirectory()),
                 Stream.concat(assignment.run().manifest().files().stream(), installedNames.stream())

@@ -8,16 +8,13 @@ import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
-import dev.effectcert.experiment.cell.Experiments;
 import dev.effectcert.experiment.fault.Breakpoints;
 import dev.effectcert.experiment.fault.FaultInjector;
 import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.race.Races;
 import dev.effectcert.experiment.run.BypassMonitor;
 import dev.effectcert.experiment.run.Deployment;
-import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
-import dev.effectcert.experiment.scheduler.ExperimentProgress;
 import dev.effectcert.experiment.workflow.ProgressMonitor;
 import dev.effectcert.experiment.workflow.WorkflowDriver;
 import dev.effectcert.experiment.workload.LoadRunner;
@@ -31,7 +28,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The work of each phase for this agent's groups. Phases run one at a time, each on the calling thread. */
@@ -45,19 +41,11 @@ final class PhaseRunner {
     private final Races races;
 
     private final LoadRunner load;
-    private final ClosingRunner closing;
     private final BypassMonitor bypassMonitor;
     private volatile Optional<String> proxyBypass = Optional.empty();
-    private final Experiments experiments;
+    private int closingRoundCount;
 
-    PhaseRunner(
-            RunContext context,
-            Deployment deployment,
-            LinkProxy proxy,
-            FaultLog faultLog,
-            Experiments experiments,
-            RunHooks hooks) {
-        this.experiments = experiments;
+    PhaseRunner(RunContext context, Deployment deployment, LinkProxy proxy, FaultLog faultLog, RunHooks hooks) {
         this.context = context;
         this.deployment = deployment;
         this.proxy = proxy;
@@ -80,7 +68,6 @@ final class PhaseRunner {
                 new FaultInjector(context, deployment, faultLog));
 
         load = new LoadRunner(components);
-        closing = new ClosingRunner(context, workflows, progress, experiments);
         hooks.bindComponents(components);
     }
 
@@ -93,33 +80,24 @@ final class PhaseRunner {
                 }
             }
             case HOSTS -> {
-                context.recordEvent(new ServiceLatencyMonitored());
-                context.recordEvent(new HeldRequestsExcluded());
+                recordMonitoring(context);
                 deployment.startHosts(proxy, context.listOwnHosts());
             }
             case CONTROLS -> runControls();
-            case RACES ->
-                runUnlessAbandoned(phase, () -> {
-                    experiments.startExperiments();
-                    return runIdleRaces();
-                });
-            case SCENARIOS -> experiments.awaitScenarios();
-            case SERVICE_RESTARTS -> throw new IllegalArgumentException("phase " + phase + " is not in Phase.SEQUENCE");
+            case RACES -> runUnlessAbandoned(phase, this::runIdleRaces);
+            // Cells run them, and the coordinator withholds the load meanwhile.
+            case SCENARIOS -> {}
+            case SERVICE_RESTARTS, QUIET -> throw new IllegalArgumentException("phase " + phase + " has no work");
             case LOAD -> {
-                experiments.yieldToLoad();
                 runUnlessAbandoned(phase, () -> load.runLoad().or(this::findProxyBypass));
                 bypassMonitor.stopMonitoring();
             }
             case HEALING -> {
-                closing.stopRunner();
                 load.awaitFaultsHealed();
                 faultLog.skipRemainingFaults();
                 workflows.finishWorkflows();
                 workflows.resubmitOldestWorkflows();
-                experiments.finishExperiments();
             }
-            // The gateway measures quiet from the record of this phase's start.
-            case QUIET -> closing.startRunner();
         }
     }
 
@@ -128,14 +106,25 @@ final class PhaseRunner {
         if (!progress.isWorkSkipped()) {
             context.recordEvent(new RemainingWorkSkipped());
             progress.skipRemainingWork();
-            experiments.skipRemainingExperiments();
         }
     }
 
-    /** Lists the hosts of the main deployment and of the cells. */
-    List<Host> listHosts() {
-        return Stream.concat(deployment.getHosts().stream(), experiments.listHosts().stream())
-                .toList();
+    /** Tells the judge what the harness observes of each host. It precedes the first host of any task. */
+    static void recordMonitoring(RunContext context) {
+        context.recordEvent(new ServiceLatencyMonitored());
+        context.recordEvent(new HeldRequestsExcluded());
+    }
+
+    /** If the planned workflows run out, the judge finds that none followed the last window. */
+    void runClosingWorkflows() {
+        List<PlannedWorkflow> planned = context.listOwnWorkflows(PlannedWorkflow.Purpose.CLOSING);
+        closingRoundCount++;
+        progress.startPhase();
+        // The stall that restarted the window may have expired the wait for an earlier one.
+        context.tasks()
+                .runInParallel(
+                        planned.subList(0, Math.min(closingRoundCount, planned.size())),
+                        workflow -> workflows.runWorkflow(workflow.index()));
     }
 
     Progress.Counts getCounts() {
@@ -144,18 +133,7 @@ final class PhaseRunner {
                 context.gateway().getCounters().deliveredStepCount(),
                 races.getProvenCount(),
                 faultLog.getLandedCount(),
-                progress.getCompletedCount(),
-                countExperiments());
-    }
-
-    private Progress.ExperimentCounts countExperiments() {
-        ExperimentProgress counts = experiments.getProgress();
-        return new Progress.ExperimentCounts(
-                counts.traceCount(),
-                counts.finishedCount(),
-                counts.plannedCount(),
-                counts.retryCount(),
-                counts.cellCount());
+                progress.getCompletedCount());
     }
 
     private void dispatchStep(int workflow, int host) {

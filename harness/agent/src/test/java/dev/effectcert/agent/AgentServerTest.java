@@ -4,19 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.effectcert.agent.api.AgentClient;
-import dev.effectcert.agent.api.AgentEndpoints;
-import dev.effectcert.agent.api.Assignment;
-import dev.effectcert.agent.api.HttpAgentClient;
 import dev.effectcert.agent.api.Progress;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.agent.api.RunAssignment;
+import dev.effectcert.agent.api.TaskClient;
+import dev.effectcert.agent.api.TaskEndpoints.Position;
+import dev.effectcert.agent.api.TaskEndpoints.SyncResult;
+import dev.effectcert.agent.api.task.SyncRequest;
+import dev.effectcert.agent.api.task.TaskId;
+import dev.effectcert.agent.api.task.TaskMember;
+import dev.effectcert.agent.api.task.TaskOrder;
+import dev.effectcert.agent.api.task.TaskOrder.Goal;
+import dev.effectcert.agent.api.task.TaskStatus;
+import dev.effectcert.agent.api.task.TaskStatus.Stage;
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkItems;
+import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Profiles;
-import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.plan.experiment.Precondition;
-import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.supervisor.sandbox.Isolation;
@@ -27,6 +34,7 @@ import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.JsonServer;
 import dev.effectcert.transport.PortReservation;
 import dev.effectcert.transport.VertxRuntime;
+import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessNode;
 import dev.effectcert.witness.WitnessTopology;
 import io.vertx.core.Vertx;
@@ -35,7 +43,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +55,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AgentServerTest {
     private static final String RUN_ID = "run-1";
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final WorkItem MAIN_WORK = new WorkItem("main", 1);
     private static final String MANIFEST = """
             name: broken
             guarantee: exactly-once
@@ -62,8 +74,10 @@ class AgentServerTest {
     private final Credentials credentials = Credentials.generateRandom();
     private final JsonClient jsonClient = new JsonClient(vertx, credentials);
     private final List<AutoCloseable> resources = new ArrayList<>();
-    private Address address;
-    private Assignment assignment;
+    private final Map<TaskClient, Long> incarnations = new HashMap<>();
+    private TaskClient client;
+    private RunAssignment assignment;
+    private long sequence;
 
     @BeforeEach
     void startServers() throws IOException {
@@ -94,31 +108,22 @@ class AgentServerTest {
                 Address.ofLoopback(0),
                 root.resolve("agent"),
                 Isolation.DISABLED,
-                null,
+                new AgentLimits(null, 100, 1),
                 _ -> List.of());
         resources.add(server);
-        address = server.start();
+        client = new TaskClient(jsonClient, server.start());
     }
 
-    private Assignment createAssignment(String manifestYaml, List<List<Address>> shards) throws IOException {
-        return createAssignment(manifestYaml, shards, null);
-    }
-
-    private Assignment createAssignment(String manifestYaml, List<List<Address>> shards, Experiment replay)
-            throws IOException {
+    private RunAssignment createAssignment(String manifestYaml, List<List<Address>> shards) throws IOException {
         Manifest manifest = Manifests.load(Files.writeString(root.resolve("engine.yaml"), manifestYaml));
-        RunDescription run = new RunDescription(
-                        RUN_ID, "test", "sha256:0", 1, manifest, Profiles.load("quick"), 1, 1, 1)
-                .withReplay(replay);
-        return new Assignment(
-                run,
-                run.createPlan().computeScheduleDigest(),
-                0,
-                root.toString(),
-                StepTokens.generateKey(),
-                shards,
-                List.of(address),
-                Duration.ZERO);
+        RunDescription run =
+                new RunDescription(RUN_ID, "test", "sha256:0", 1, manifest, Profiles.load("quick"), 1, 1, 1);
+        return createAssignment(run, run.createPlan().computeScheduleDigest(), shards);
+    }
+
+    private RunAssignment createAssignment(RunDescription run, String scheduleDigest, List<List<Address>> shards) {
+        return new RunAssignment(
+                run, scheduleDigest, root.toString(), StepTokens.generateKey(), shards, Duration.ofMinutes(1));
     }
 
     @AfterEach
@@ -131,45 +136,41 @@ class AgentServerTest {
     }
 
     @Test
-    void shouldReleaseFinalRunWithoutCheckingOrRaisingItsEpoch() {
-        createClient(5).assignRun(assignment);
-        assertStatus(409, () -> createClient(3).releaseRun());
+    void shouldRefuseScheduleThatItDoesNotDraw() {
+        assertStatus(422, () -> client.assignRun(createAssignment(assignment.run(), "sha256:0", assignment.shards())));
 
-        createClient(AgentEndpoints.Caller.ANY_EPOCH).releaseRun();
-
-        assertStatus(404, () -> createClient(5).pollProgress(null));
+        SyncResult result = syncTask(0, MAIN_WORK, Goal.WORK);
+        assertThat(result.missingRunIds()).containsExactly(RUN_ID);
+        assertThat(result.reply().statuses()).isEmpty();
     }
 
     @Test
-    void shouldRefuseScheduleThatItDoesNotDraw() {
-        Assignment otherSchedule = new Assignment(
-                assignment.run(),
-                "sha256:0",
-                0,
-                root.toString(),
-                assignment.tokenKey(),
-                assignment.shards(),
-                assignment.agents(),
-                assignment.outageTimeout());
+    void shouldRefuseOvertakenRequestAndDifferentAssignment() {
+        client.assignRun(assignment);
+        client.assignRun(assignment);
+        assertStatus(
+                422,
+                () -> client.assignRun(
+                        createAssignment(assignment.run(), assignment.scheduleDigest(), assignment.shards())));
 
-        assertStatus(422, () -> createClient(1).assignRun(otherSchedule));
-        assertStatus(404, () -> createClient(1).pollProgress(null));
+        client.syncTasks(new SyncRequest(2, 5, List.of()), null);
+        assertStatus(409, () -> client.syncTasks(new SyncRequest(1, 9, List.of()), null));
+        assertThat(client.getPosition()).isEqualTo(new Position(2, 5));
     }
 
     @Test
     void shouldCallHostsWhileServerEventLoopIsBlocked() throws IOException {
         Path startFile = root.resolve("start");
-        AgentClient client = createClient(1);
         client.assignRun(createAssignment(createLoggingManifest(startFile), assignment.shards()));
-        client.enterPhase(Phase.HOSTS);
+        syncTask(0, MAIN_WORK, Goal.WORK);
+
         Semaphore release = new Semaphore(0);
         serverVertx.runOnContext(_ -> release.acquireUninterruptibly());
         try {
             await().until(release::hasQueuedThreads);
             Files.createFile(startFile);
-
-            await().atMost(Duration.ofSeconds(30))
-                    .untilAsserted(() -> assertThat(root.resolve("agent", RUN_ID, "output/host-0.log"))
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(root.resolve("agent", RUN_ID, "task-0/output/host-0.log"))
                             .content()
                             .contains("GET /v1/health"));
         } finally {
@@ -178,81 +179,68 @@ class AgentServerTest {
     }
 
     @Test
-    void shouldRefuseStaleEpochDifferentAssignmentAndReleasedRun() {
-        assertStatus(404, () -> createClient(1).pollProgress(null));
-        createClient(1).assignRun(assignment);
-        createClient(2).assignRun(assignment);
-        assertStatus(409, () -> createClient(1).enterPhase(Phase.SERVICES));
-        assertStatus(409, () -> createClient(1).releaseRun());
-        assertThat(createClient(2).pollProgress(null).phase()).isNull();
-
-        Assignment otherKey = new Assignment(
-                assignment.run(),
-                assignment.scheduleDigest(),
-                0,
-                root.toString(),
-                StepTokens.generateKey(),
-                assignment.shards(),
-                assignment.agents(),
-                assignment.outageTimeout());
-        assertStatus(422, () -> createClient(2).assignRun(otherKey));
-
-        createClient(2).releaseRun();
-        createClient(2).releaseRun();
-        assertStatus(404, () -> createClient(2).assignRun(assignment));
-    }
-
-    @Test
-    void shouldSealAndServeLogsAfterHostFailsToStart() {
-        AgentClient client = createClient(1);
+    void shouldCloseStreamsAndServeLogsAfterHostFailsToStart() throws IOException {
         client.assignRun(assignment);
-        client.enterPhase(Phase.HOSTS);
-        Progress progress = await().atMost(Duration.ofSeconds(60))
-                .until(() -> client.pollProgress(null), polled -> polled.failure() != null);
-        assertThat(progress.phaseDone()).isFalse();
-        assertThat(progress.failure().kind()).isEqualTo(Progress.Failure.Kind.ENGINE_START);
-        assertThat(progress.failure().message()).contains("exited with code 9", "incarnation 3 of ${NAME}");
+        TaskStatus status = awaitStage(0, MAIN_WORK, Goal.WORK, Stage.FAILED);
 
-        assertThat(client.prepareSeal()).isFalse();
-        assertThat(client.commitSeal()).isEmpty();
-        List<StreamSeal> seals = client.forceSeal(null);
-        assertThat(seals).hasSize(1).allMatch(StreamSeal::closedByWriter).isEqualTo(client.forceSeal(null));
+        assertThat(status.reports()).isEmpty();
+        assertThat(status.failure().kind()).isEqualTo(Progress.Failure.Kind.ENGINE_START);
+        assertThat(status.failure().message()).contains("exited with code 9", "incarnation 3 of ${NAME}");
+        assertThat(fenceStream(0).closedByWriter()).isTrue();
 
-        client.downloadLogs(root.resolve("logs"));
-        assertThat(root.resolve("logs/host-5.log")).content().startsWith("incarnation 1 of node5");
-        client.releaseRun();
+        client.downloadLogs(RUN_ID, root.resolve("logs"));
+        assertThat(root.resolve("logs/task-0/host-5.log")).content().startsWith("incarnation 1 of node5");
+        client.releaseRun(RUN_ID);
+        client.releaseRun(RUN_ID);
         assertThat(root.resolve("agent")).isEmptyDirectory();
     }
 
     @Test
-    void shouldReachSealAlthoughNoCellStarts() throws IOException {
-        AgentClient client = createClient(1);
-        client.assignRun(createAssignment(
-                MANIFEST, assignment.shards(), new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of())));
-        client.enterPhase(Phase.QUIET);
+    void shouldSealCellThatDoesNotStartAndAskForRetry() throws IOException {
+        client.assignRun(assignment);
+        WorkItem item = WorkItems.planItems(assignment.run(), assignment.run().createPlan())
+                .getLast();
+        TaskStatus reported = await().atMost(TIMEOUT)
+                .until(
+                        () -> getStatus(7, item, Goal.WORK),
+                        status -> !status.reports().isEmpty());
+        assertThat(reported.reports()).containsExactly(new WorkReport(true, true, List.of()));
 
-        Progress progress =
-                await().atMost(Duration.ofMinutes(2)).until(() -> client.pollProgress(null), Progress::phaseDone);
+        awaitStage(7, item, Goal.DRAIN, Stage.QUIET);
+        awaitStage(7, item, Goal.PREPARE, Stage.PREPARED);
+        awaitStage(7, item, Goal.SEAL, Stage.SEALED);
+        assertThat(fenceStream(7).closedByWriter()).isTrue();
 
-        assertThat(progress.failure()).isNull();
-        assertThat(progress.counts().experiments().finished()).isZero();
-        assertStatus(422, () -> client.dropAgents(List.of(0)));
-        client.downloadLogs(root.resolve("logs"));
-        assertThat(root.resolve("logs/cell-1-host-2.log")).content().startsWith("incarnation 1 of node2");
+        client.syncTasks(new SyncRequest(1, ++sequence, List.of()), null);
+        client.downloadLogs(RUN_ID, root.resolve("logs"));
+        assertThat(root.resolve("logs/task-7/cell-7-host-2.log")).content().startsWith("incarnation 1 of node2");
+        assertThat(root.resolve("agent", RUN_ID, "task-7/data")).isEmptyDirectory();
     }
 
     @Test
-    void shouldServeLogsOfUnreleasedRunAfterRestart() throws Exception {
-        AgentClient client = createClient(1);
+    void shouldLeaveStreamsOfStoppedTaskOpen() throws IOException {
+        client.assignRun(createAssignment(createLoggingManifest(root.resolve("never")), assignment.shards()));
+        await().atMost(TIMEOUT).until(() -> getStatus(0, MAIN_WORK, Goal.WORK).phaseCount() == 1);
+
+        client.releaseRun(RUN_ID);
+
+        assertThat(fenceStream(0).closedByWriter()).isFalse();
+    }
+
+    @Test
+    void shouldServeLogsButNotRepeatTaskAfterRestart() throws Exception {
         client.assignRun(assignment);
-        client.enterPhase(Phase.HOSTS);
-        await().atMost(Duration.ofSeconds(60))
-                .until(() -> client.pollProgress(null).failure() != null);
+        awaitStage(0, MAIN_WORK, Goal.WORK, Stage.FAILED);
         resources.removeLast().close();
         startAgent();
 
-        createClient(2).downloadLogs(root.resolve("logs"));
-        assertThat(root.resolve("logs/host-5.log")).content().startsWith("incarnation 1 of node5");
+        client.downloadLogs(RUN_ID, root.resolve("logs"));
+        assertThat(root.resolve("logs/task-0/host-5.log")).content().startsWith("incarnation 1 of node5");
+        client.assignRun(assignment);
+        Progress.Failure failure =
+                awaitStage(0, MAIN_WORK, Goal.WORK, Stage.FAILED).failure();
+        assertThat(failure.kind()).isEqualTo(Progress.Failure.Kind.HARNESS);
+        assertThat(failure.message()).contains("FileAlreadyExistsException");
     }
 
     /** Each host logs its requests, and starts to listen once {@code startFile} exists. */
@@ -267,8 +255,34 @@ class AgentServerTest {
                 """.formatted(startFile, System.getProperty("java.home"));
     }
 
-    private AgentClient createClient(long epoch) {
-        return new HttpAgentClient(jsonClient, address, RUN_ID, epoch);
+    private SyncResult syncTask(int number, WorkItem item, Goal goal) {
+        TaskMember member = new TaskMember(client.address().toString(), getIncarnation());
+        TaskOrder order = new TaskOrder(new TaskId(RUN_ID, number), List.of(member), 0, List.of(item), 1, false, goal);
+        return client.syncTasks(new SyncRequest(1, ++sequence, List.of(order)), null);
+    }
+
+    private long getIncarnation() {
+        return incarnations.computeIfAbsent(
+                client,
+                _ -> client.syncTasks(new SyncRequest(1, ++sequence, List.of()), null)
+                        .reply()
+                        .incarnation());
+    }
+
+    private TaskStatus getStatus(int number, WorkItem item, Goal goal) {
+        return syncTask(number, item, goal).reply().statuses().getFirst();
+    }
+
+    private TaskStatus awaitStage(int number, WorkItem item, Goal goal, Stage stage) {
+        return await().atMost(TIMEOUT).until(() -> getStatus(number, item, goal), status -> status.stage() == stage);
+    }
+
+    private StreamSeal fenceStream(int taskNumber) throws IOException {
+        return new WitnessClient(
+                        vertx,
+                        credentials,
+                        new WitnessTopology(assignment.shards().getFirst()))
+                .recoverStream(RunDescription.formatTaskRunId(RUN_ID, taskNumber), new StreamId(0, 0, 0), TIMEOUT);
     }
 
     private static void assertStatus(int expectedStatus, Runnable call) {

@@ -3,10 +3,12 @@ package dev.effectcert.evidence;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Records the periods in which an event loop read nothing, GC pauses included. Confined to that event loop. */
 public final class StallMonitor {
@@ -22,6 +24,7 @@ public final class StallMonitor {
 
     private long shortStallEndNs;
     private boolean isReadingPaused;
+    private volatile @Nullable Future<?> checks;
 
     public StallMonitor(Duration threshold, Consumer<Event> recorder) {
         this(threshold, recorder, System::nanoTime);
@@ -35,10 +38,16 @@ public final class StallMonitor {
         shortStallEndNs = lastReadingNs - thresholdNs;
     }
 
-    /** Checks {@code eventLoop} until it shuts down. */
+    /** Checks {@code eventLoop} until it shuts down, or until {@link #stopMonitoring}. */
     public void monitorEventLoop(ScheduledExecutorService eventLoop) {
         long periodNs = thresholdNs / CHECKS_PER_THRESHOLD;
-        var _ = eventLoop.scheduleWithFixedDelay(this::checkEventLoop, periodNs, periodNs, TimeUnit.NANOSECONDS);
+        checks = eventLoop.scheduleWithFixedDelay(this::checkEventLoop, periodNs, periodNs, TimeUnit.NANOSECONDS);
+    }
+
+    public void stopMonitoring() {
+        if (checks != null) {
+            checks.cancel(false);
+        }
     }
 
     public boolean isReadingPaused() {

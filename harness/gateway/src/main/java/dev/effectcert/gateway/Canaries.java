@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 final class Canaries {
     private static final Logger LOG = LoggerFactory.getLogger(Canaries.class);
     private static final int CANARIES_PER_LAPSE = 8;
+    // An agent has hundreds of cells, and each canary costs the witness two syncs.
+    private static final int CELL_CANARIES_PER_LAPSE = 4;
     // A delivery, its retry, and a duplicate.
     private static final List<String> DELIVERIES = List.of("first", "first", "second");
 
@@ -79,7 +81,8 @@ final class Canaries {
             for (int shard = 0; shard < config.run().shardCount(); shard++) {
                 plantCanary();
             }
-            vertx.setPeriodic(Math.ceilDiv(lapseMs, CANARIES_PER_LAPSE), timer -> {
+            int countPerLapse = config.run().hasMainDeployment() ? CANARIES_PER_LAPSE : CELL_CANARIES_PER_LAPSE;
+            vertx.setPeriodic(Math.ceilDiv(lapseMs, countPerLapse), timer -> {
                 if (isStopped) {
                     vertx.cancelTimer(timer);
                 } else {
@@ -98,6 +101,10 @@ final class Canaries {
 
     void stopPlanting() {
         isStopped = true;
+    }
+
+    Future<Void> closeClient() {
+        return client.close();
     }
 
     /** Returns whether every attempt of the next canary was acked. */

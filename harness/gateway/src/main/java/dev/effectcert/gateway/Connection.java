@@ -217,7 +217,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void closeChannel() {
+    void closeChannel() {
         var _ = channel.close();
     }
 

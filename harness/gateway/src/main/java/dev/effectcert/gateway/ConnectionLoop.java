@@ -175,6 +175,16 @@ final class ConnectionLoop {
                 eventLoop);
     }
 
+    /** Leaves nothing on the event loop, which other gateways may share. */
+    CompletableFuture<Void> closeConnections() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    stalls.stopMonitoring();
+                    List.copyOf(connections).forEach(Connection::closeChannel);
+                },
+                eventLoop);
+    }
+
     private CompletableFuture<Void> awaitTimer() {
         CompletableFuture<Void> timer = new CompletableFuture<>();
         var _ = eventLoop.schedule(() -> timer.complete(null), 1, TimeUnit.MILLISECONDS);

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** The witness's HTTP endpoint for the hosts of one run on one agent. Methods are thread-safe and never block. */
+/** The witness's HTTP endpoint for the hosts of one task on one agent. Methods are thread-safe and never block. */
 public interface Gateway extends DeploymentGateway {
     /**
      * Adds the cell numbered {@code cell}. {@code listener} gets, in order, what
@@ -47,6 +47,12 @@ public interface Gateway extends DeploymentGateway {
 
     /** Has no effect if the window has restarted since {@link #startClosing}. */
     void endClosing();
+
+    /** Counts the events that restart the quiet window or belong to a closing workflow, held ones included. */
+    long getActivityCount();
+
+    /** Returns what the clock of the records read when {@link System#nanoTime} read {@code nanoTime}. */
+    long convertNanoTime(long nanoTime);
 
     /** Returns whether a stall has been deducted from the quiet of this quiet phase. */
     boolean isQuietDelayed();

@@ -51,6 +51,9 @@ public record GatewayConfig(
     }
 
     private static int chooseLoopCount(RunDescription run) {
+        if (!run.hasMainDeployment()) {
+            return run.laneCount();
+        }
         int neededCount =
                 Math.ceilDiv(run.profile().load().offeredRate() / run.countHostAgents(), EFFECTS_PER_SECOND_PER_LOOP);
         return Math.max(

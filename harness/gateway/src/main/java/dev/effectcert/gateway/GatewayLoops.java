@@ -92,8 +92,8 @@ final class GatewayLoops implements Recorder {
         });
     }
 
-    CompletableFuture<Void> closeWriters() {
-        return callEach(lanes, Lane::closeWriter);
+    CompletableFuture<Void> closeLoops() {
+        return callEach(lanes, Lane::closeWriter).thenCompose(_ -> callEach(loops, ConnectionLoop::closeConnections));
     }
 
     private static <T> CompletableFuture<Void> callEach(

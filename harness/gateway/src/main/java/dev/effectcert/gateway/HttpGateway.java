@@ -14,11 +14,13 @@ import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessTopology;
 import dev.effectcert.witness.writer.EvidenceWriter;
 import io.vertx.core.Context;
+import io.vertx.core.Vertx;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,7 +31,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gateway, on event loops of its own. It serves HTTP with Netty's decoder directly, because it must record
+ * The gateway. It serves HTTP with Netty's decoder directly, because it must record
  * pipelined requests and answer half-closed connections.
  */
 public final class HttpGateway implements Gateway {
@@ -41,6 +43,7 @@ public final class HttpGateway implements Gateway {
     }
 
     private final VertxInternal vertx;
+    private final boolean ownsVertx;
     private final Sequencer sequencer;
     private final GatewayLoops loops;
     private final SenderCredentials credentials = new SenderCredentials();
@@ -49,16 +52,25 @@ public final class HttpGateway implements Gateway {
     private final Canaries canaries;
     private final Supplier<Acceptor> acceptors;
     private final String url;
+    private final List<GatewayListener> listeners = new CopyOnWriteArrayList<>();
+    private final long sampleTimer;
     // Both are guarded by this.
     private @Nullable CompletableFuture<List<StreamSeal>> seals;
     private @Nullable CompletableFuture<Void> closure;
 
     /** Like {@link #start}, but stores through {@code writers}. */
     public HttpGateway(GatewayConfig config, GatewayHooks hooks, WriterFactory writers) {
+        this(config, hooks, writers, null);
+    }
+
+    private HttpGateway(GatewayConfig config, GatewayHooks hooks, WriterFactory writers, @Nullable Vertx sharedVertx) {
         // A lane with a single connection loop shares its thread, which saves two wake-ups for each ack.
         boolean isLaneShared = config.connectionLoopCount() > config.run().laneCount();
-        vertx = (VertxInternal)
-                VertxRuntime.createVertx(config.run().laneCount() + (isLaneShared ? config.connectionLoopCount() : 0));
+        ownsVertx = sharedVertx == null;
+        vertx = (VertxInternal) Objects.requireNonNullElseGet(
+                sharedVertx,
+                () -> VertxRuntime.createVertx(
+                        config.run().laneCount() + (isLaneShared ? config.connectionLoopCount() : 0)));
         sequencer = new Sequencer(config.agent(), config.plan());
         List<Lane> lanes = IntStream.range(0, config.run().laneCount())
                 .mapToObj(index -> openLane(writers, index))
@@ -79,11 +91,13 @@ public final class HttpGateway implements Gateway {
             hooks.onLimitExceeded(event);
         });
         acceptors = () -> new Acceptor(connectionLoops, router);
-        url = acceptors.get().bindSocket(Network.MACHINE, 0).getUrl();
+        url = openListener(Network.MACHINE, 0).getUrl();
         canaries = new Canaries(
                 vertx, config, loops, url, credentials.issueToken(new Principal(mainTenant, Sender.CANARY)));
-        vertx.setPeriodic(SAMPLE_PERIOD_MS, _ -> {
-            loops.recordLatencySample();
+        sampleTimer = vertx.setPeriodic(SAMPLE_PERIOD_MS, _ -> {
+            if (config.run().hasMainDeployment()) {
+                loops.recordLatencySample();
+            }
             loops.recordWitnessStall();
         });
     }
@@ -100,13 +114,19 @@ public final class HttpGateway implements Gateway {
 
     /** Blocks until the gateway listens, so never call it on an event loop. */
     public static Gateway start(GatewayConfig config, GatewayHooks hooks) {
+        return start(config, hooks, null);
+    }
+
+    /** Runs on the event loops of {@code sharedVertx}, or on its own if that is null. */
+    public static Gateway start(GatewayConfig config, GatewayHooks hooks, @Nullable Vertx sharedVertx) {
         WitnessTopology topology = new WitnessTopology(
                 config.shards().stream().flatMap(List::stream).toList());
         return new HttpGateway(
                 config,
                 hooks,
                 (context, lane) -> new WitnessClient(context.owner(), config.credentials(), topology)
-                        .openWriter(context, config.run(), config.agent(), lane));
+                        .openWriter(context, config.run(), config.agent(), lane),
+                sharedVertx);
     }
 
     @Override
@@ -123,7 +143,9 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public GatewayListener openListener(Network network, int port) {
-        return acceptors.get().bindSocket(network, port);
+        GatewayListener listener = acceptors.get().bindSocket(network, port);
+        listeners.add(listener);
+        return listener;
     }
 
     @Override
@@ -214,6 +236,16 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
+    public long getActivityCount() {
+        return sequencer.getActivityCount();
+    }
+
+    @Override
+    public long convertNanoTime(long nanoTime) {
+        return sequencer.convertNanoTime(nanoTime);
+    }
+
+    @Override
     public boolean isQuietDelayed() {
         return sequencer.isQuietDelayed();
     }
@@ -261,7 +293,10 @@ public final class HttpGateway implements Gateway {
     public synchronized CompletableFuture<Void> close() {
         if (closure == null) {
             canaries.stopPlanting();
-            closure = loops.closeWriters().thenCompose(_ -> vertx.close().toCompletionStage());
+            vertx.cancelTimer(sampleTimer);
+            listeners.forEach(GatewayListener::close);
+            closure = loops.closeLoops()
+                    .thenCompose(_ -> (ownsVertx ? vertx.close() : canaries.closeClient()).toCompletionStage());
         }
         return closure.copy();
     }

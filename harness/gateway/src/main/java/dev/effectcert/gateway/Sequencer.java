@@ -53,6 +53,7 @@ final class Sequencer {
     private long nextSequence;
     private @Nullable String harnessFailure;
     private long lastStallNs = Long.MIN_VALUE;
+    private long closingEventCount;
     private long attemptCount;
     private long deliveredStepCount;
     private long invalidRequestCount;
@@ -80,7 +81,15 @@ final class Sequencer {
     }
 
     long getTimeNs() {
-        return System.nanoTime() - originNs;
+        return convertNanoTime(System.nanoTime());
+    }
+
+    long convertNanoTime(long nanoTime) {
+        return nanoTime - originNs;
+    }
+
+    synchronized long getActivityCount() {
+        return quiet.getRestartCount() + closingEventCount;
     }
 
     /** Passes the record of {@code event} to {@code queue} under the lock, so that none is queued after the seal. */
@@ -237,6 +246,7 @@ final class Sequencer {
 
     private EvidenceRecord createRecord(Event event, long timeNs) {
         closing.observeEvent(event, timeNs);
+        closingEventCount += closing.isClosingEvent(event) ? 1 : 0;
         if (event instanceof Attempt attempt && attempt.sender().isEngineHost()) {
             attemptCount++;
             deliveredStepCount += deliveredSteps.get(attempt.step()) ? 0 : 1;

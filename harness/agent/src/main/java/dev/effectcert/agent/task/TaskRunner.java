@@ -56,7 +56,9 @@ public final class TaskRunner {
         for (TaskOrder order : orders) {
             RunningTask task = tasks.computeIfAbsent(order.id(), _ -> new RunningTask(launcher.apply(order)));
             task.applyOrder(order);
-            statuses.add(task.deployment.getStatus());
+            // A trace has a thousand follow-ups. The coordinator has stored a report before it sends what follows.
+            int storedCount = order.items().size() - (order.goal() == TaskOrder.Goal.WORK ? 1 : 0);
+            statuses.add(task.deployment.getStatus().omitFollowUps(storedCount));
         }
         return Optional.of(new SyncReply(request.sequence(), incarnation, capacity.get(), statuses));
     }

@@ -1,13 +1,17 @@
 package dev.effectcert.experiment.cell;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.supervisor.Machine;
+import dev.effectcert.supervisor.sandbox.Sandbox;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Decides how many cells one run may have on this agent, and how many may work at once. Neither changes which
- * experiments run. Confined to the thread of its {@link CellPool}, except for {@link #setPhase}.
+ * Decides how many cells this agent may have, over all runs, and how many may work at once. Neither changes which experiments run.
+ * Thread-safe.
  */
 public final class CellCapacity {
     /** What the lightest engines need for three hosts and a service. */
@@ -27,32 +31,96 @@ public final class CellCapacity {
     private static final long DISK_BYTES_PER_STARTING_CELL = 48 << 20;
     // Scheduling delays, which are noise for every deployment, grow quickly with less idle time than this.
     private static final double MIN_IDLE_SHARE_FOR_JOB = 0.1;
-    // A cell costs memory and polls until the seal, so one is added only if there is lasting room for its work.
+    // A cell costs memory and polls until its seal, so one is added only if there is lasting room for its work.
     private static final double MIN_MEAN_IDLE_SHARE_FOR_CELL = 0.25;
     private static final double IDLE_SHARE_CORE_COUNT = 4;
     private static final double LOAD_SMOOTHING_FACTOR = 0.125;
-    // The rest is left for the main deployment's load, and for the growth of the cells themselves.
+    // The rest is left for the load of a main deployment, and for the growth of the cells themselves.
     private static final double MAX_MEMORY_SHARE = 0.5;
     private static final double MAX_LIMIT_USAGE = 0.5;
-    // After the load, the main deployment opens no further connection.
-    private static final double MAX_DESCRIPTOR_USAGE_AFTER_LOAD = 0.7;
-    private static final int IDLE_SHARE_FACTOR_AFTER_STALL = 2;
+    // Only a main deployment opens many further connections.
+    private static final double MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK = 0.7;
+    private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(250);
 
     private final int maxCellCount;
     private final Machine machine;
-    private final DoubleSupplier sandboxUsage;
     private final LongSupplier freeDiskBytes;
     private final DoubleSupplier loadMeter;
+    private final Set<CellTask> cells = new HashSet<>();
+    private final Set<MainTask> mainTasks = new HashSet<>();
     private double meanLoad;
-    private boolean hasLabStalled;
     private long reservedBytes;
-    private volatile Phase phase = Phase.RACES;
+    private int busyLimit = 1;
 
-    /** {@code sandboxUsage} gives the largest share of any resource limit that the run's processes use. */
-    public CellCapacity(int maxCellCount, Machine machine, DoubleSupplier sandboxUsage, LongSupplier freeDiskBytes) {
+    /**
+     * What the agent offers until its next measurement.
+     *
+     * @param slotCount how many cells may work on items, at least 1
+     * @param cellCount how many cells may exist
+     */
+    public record Offer(int slotCount, int cellCount) {}
+
+    public enum State {
+        STARTING,
+        WORKING,
+        IDLE,
+        /** It repeats attempts before its quiet window, of which the coordinator does not know. */
+        FINISHING
+    }
+
+    /** One cell, from its order to its end. */
+    public final class CellTask implements AutoCloseable {
+        private volatile State state = State.STARTING;
+        private volatile Sandbox sandbox = Sandbox.UNCONFINED;
+
+        public void setState(State state) {
+            this.state = state;
+        }
+
+        public void setSandbox(Sandbox sandbox) {
+            this.sandbox = sandbox;
+        }
+
+        public boolean isBusy() {
+            return state != State.IDLE;
+        }
+
+        /** Blocks until a slot is free, and runs {@code attempt} in it. */
+        public void runInSlot(Runnable attempt) {
+            while (!takeSlot(this)) {
+                Waits.sleepFor(SLOT_POLL_INTERVAL);
+            }
+            attempt.run();
+            state = State.IDLE;
+        }
+
+        @Override
+        public void close() {
+            synchronized (CellCapacity.this) {
+                cells.remove(this);
+            }
+        }
+    }
+
+    /** A main deployment, until its work has ended. */
+    public final class MainTask implements AutoCloseable {
+        private volatile boolean isAwaitingScenarios;
+
+        public void setAwaitingScenarios(boolean isAwaiting) {
+            isAwaitingScenarios = isAwaiting;
+        }
+
+        @Override
+        public void close() {
+            synchronized (CellCapacity.this) {
+                mainTasks.remove(this);
+            }
+        }
+    }
+
+    public CellCapacity(int maxCellCount, Machine machine, LongSupplier freeDiskBytes) {
         this.maxCellCount = maxCellCount;
         this.machine = machine;
-        this.sandboxUsage = sandboxUsage;
         this.freeDiskBytes = freeDiskBytes;
         loadMeter = machine.createLoadMeter();
     }
@@ -61,88 +129,105 @@ public final class CellCapacity {
         return Math.min(DEFAULT_CELLS_PER_CORE * coreCount, DEFAULT_MAX_CELLS);
     }
 
-    int getMaxCellCount() {
+    public int getMaxCellCount() {
         return maxCellCount;
     }
 
-    /** Sets the phase of the main deployment, whose work has ended in {@link Phase#HEALING}. */
-    void setPhase(Phase phase) {
-        this.phase = phase;
+    public synchronized CellTask addCellTask() {
+        CellTask cell = new CellTask();
+        cells.add(cell);
+        return cell;
     }
 
-    /**
-     * Fixes the memory that cells must leave available.
-     *
-     * @throws IllegalStateException if not even one cell fits
-     */
-    void reserveMemory() {
+    public synchronized MainTask addMainTask() {
+        MainTask task = new MainTask();
+        mainTasks.add(task);
+        return task;
+    }
+
+    /** Throws {@link IllegalStateException} if not even one cell fits. */
+    public void requireMemory() {
         long availableBytes = machine.measureAvailableBytes();
         if (availableBytes < MIN_BYTES_PER_CELL) {
             throw new IllegalStateException(
                     "no cell fits this machine: one needs at least %d MiB of memory, but %d MiB is available"
                             .formatted(MIN_BYTES_PER_CELL >> 20, availableBytes >> 20));
         }
-        reservedBytes = (long) (availableBytes * (1 - MAX_MEMORY_SHARE));
     }
 
-    /** Leaves more processor time idle from now on, since the cells may have starved the harness. */
-    void noteLabStall() {
-        hasLabStalled = true;
-    }
-
-    /** Returns how many cells may be busy until the next call. */
-    int computeBusyLimit(int busyCount) {
+    public synchronized Offer measureOffer() {
         double load = loadMeter.getAsDouble();
         meanLoad += LOAD_SMOOTHING_FACTOR * (load - meanLoad);
-        // Even with idle processors, experiments would compete with the load for the disks and the witness.
-        if (phase == Phase.LOAD) {
-            return 0;
+        int busyCount = countBusyCells();
+        busyLimit = Math.clamp(
+                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) ? (long) busyCount + getMaxStartingCount() : 0,
+                Math.min(getMinBusyCount(), maxCellCount),
+                maxCellCount);
+        return new Offer(
+                Math.max(1, busyLimit - countCells(State.FINISHING)), cells.size() + countAdmittedStarts(busyCount));
+    }
+
+    private synchronized boolean takeSlot(CellTask cell) {
+        boolean isFree = countBusyCells() < busyLimit;
+        if (isFree) {
+            cell.state = State.FINISHING;
         }
-        return Math.max(
-                getMinBusyCount(),
-                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) ? busyCount + getMaxStartingCount() : 0);
+        return isFree;
     }
 
-    /** Before the load, every experiment waits for the traces. After it, waiting would help no other phase. */
+    private int countAdmittedStarts(int busyCount) {
+        long availableBytes = machine.measureAvailableBytes();
+        if (cells.isEmpty()) {
+            reservedBytes = (long) (availableBytes * (1 - MAX_MEMORY_SHARE));
+        }
+        long startLimit = Math.min(
+                getMaxStartingCount(),
+                Math.min(
+                        (availableBytes - reservedBytes) / BYTES_PER_STARTING_CELL,
+                        (freeDiskBytes.getAsLong() - RESERVED_DISK_BYTES) / DISK_BYTES_PER_STARTING_CELL));
+        long count = startLimit - countCells(State.STARTING);
+        if (meanLoad >= computeLoadLimit(MIN_MEAN_IDLE_SHARE_FOR_CELL)) {
+            count = Math.min(count, (long) getMinBusyCount() - busyCount);
+        }
+        // The first cell is exempt from the limits.
+        return Math.toIntExact(Math.max(count > 0 && isBelowLimits() ? count : 0, cells.isEmpty() ? 1 : 0));
+    }
+
+    private boolean isBelowLimits() {
+        return cells.stream().allMatch(cell -> cell.sandbox.getUsageShare() < MAX_LIMIT_USAGE)
+                && machine.measureDescriptorUsage()
+                        < (mainTasks.isEmpty() ? MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK : MAX_LIMIT_USAGE);
+    }
+
+    private int countBusyCells() {
+        return cells.size() - countCells(State.IDLE);
+    }
+
+    private int countCells(State state) {
+        return (int) cells.stream().filter(cell -> cell.state == state).count();
+    }
+
+    /** Before a load, every experiment waits for the traces. Without main work, waiting would help nothing else. */
     private int getMinBusyCount() {
-        return switch (phase) {
-            case SCENARIOS -> MIN_SCENARIO_CELLS;
-            case HEALING -> machine.getCoreCount();
-            default -> Math.min(getMaxStartingCount(), MIN_SCENARIO_CELLS);
-        };
+        return mainTasks.isEmpty()
+                ? machine.getCoreCount()
+                : mainTasks.stream()
+                        .mapToInt(task -> task.isAwaitingScenarios
+                                ? MIN_SCENARIO_CELLS
+                                : Math.min(getMaxStartingCount(), MIN_SCENARIO_CELLS))
+                        .sum();
     }
 
-    /** Returns whether a cell may join {@code liveCount} others, of which {@code startingCount} are not ready yet. */
-    boolean admitsCell(int liveCount, int startingCount) {
-        return liveCount < maxCellCount
-                && startingCount < getMaxStartingCount()
-                && (liveCount < getMinBusyCount() || meanLoad < computeLoadLimit(MIN_MEAN_IDLE_SHARE_FOR_CELL))
-                && hasRoom(startingCount);
-    }
-
-    /** Returns whether a cell that takes no further job may keep running, beside {@code retiredCount} others and its replacement. */
-    boolean admitsRetiredCell(int retiredCount) {
-        return retiredCount < maxCellCount && hasRoom(0);
-    }
-
-    /** For equal delays, a queue's spare servers need only grow with the square root of their number. The main deployment gets the full margin. */
+    /** For equal delays, a queue's spare servers need only grow with the square root of their number. Main work gets the full margin. */
     private double computeLoadLimit(double idleShare) {
         double sizeFactor =
-                phase == Phase.HEALING ? Math.min(1, Math.sqrt(IDLE_SHARE_CORE_COUNT / machine.getCoreCount())) : 1;
-        return 1 - idleShare * sizeFactor * (hasLabStalled ? IDLE_SHARE_FACTOR_AFTER_STALL : 1);
-    }
-
-    private boolean hasRoom(int startingCount) {
-        return machine.measureAvailableBytes() - (startingCount + 1) * BYTES_PER_STARTING_CELL > reservedBytes
-                && freeDiskBytes.getAsLong() - (startingCount + 1) * DISK_BYTES_PER_STARTING_CELL > RESERVED_DISK_BYTES
-                && sandboxUsage.getAsDouble() < MAX_LIMIT_USAGE
-                && machine.measureDescriptorUsage()
-                        < (phase == Phase.HEALING ? MAX_DESCRIPTOR_USAGE_AFTER_LOAD : MAX_LIMIT_USAGE);
+                mainTasks.isEmpty() ? Math.min(1, Math.sqrt(IDLE_SHARE_CORE_COUNT / machine.getCoreCount())) : 1;
+        return 1 - idleShare * sizeFactor;
     }
 
     private int getMaxStartingCount() {
         // A cell for scenarios spends half of its start waiting at the gates of its controls.
-        int factor = phase == Phase.SCENARIOS ? 2 : 1;
+        int factor = mainTasks.stream().anyMatch(task -> task.isAwaitingScenarios) ? 2 : 1;
         return Math.max(1, factor * machine.getCoreCount() / CORES_PER_STARTING_CELL);
     }
 }

@@ -1,9 +1,13 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
+import dev.effectcert.experiment.scheduler.RetryRules;
+import dev.effectcert.plan.experiment.Experiment;
+import java.util.List;
 
-/** A cell as its {@link CellPool} sees it. Its methods block, and one thread calls them at a time. */
+/** A cell as its {@link JobRunner} sees it. Its methods block, and one thread calls them at a time. */
 interface ExperimentCell {
     /** Returns false if the cell did not start, in which case it has been stopped. */
     boolean startCell();
@@ -17,12 +21,10 @@ interface ExperimentCell {
     /** Returns whether a further job may run. */
     boolean isReusable();
 
-    /** Returns whether it is not reusable only because of a failover, which may be irreversible. That is no loss of a cell. */
-    default boolean hasFailedOver() {
-        return false;
-    }
+    List<RetryRules.Outcome> listOutcomes();
 
-    boolean isStopped();
+    /** Returns whether the engine, and not the lab, has made a trace of {@code base} fail. */
+    boolean hasFailedTrace(Experiment base);
 
-    void stopCell(String cause);
+    void recordEvent(Event event);
 }

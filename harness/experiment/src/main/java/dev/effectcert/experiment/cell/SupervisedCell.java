@@ -1,33 +1,33 @@
 package dev.effectcert.experiment.cell;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.evidence.experiment.HostSurvival;
 import dev.effectcert.experiment.interpreter.CellExplorer;
-import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
+import dev.effectcert.experiment.scheduler.RetryRules;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.supervisor.clock.Libfaketime;
+import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.EngineStartException;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,29 +36,35 @@ import java.util.function.Supplier;
 
 /**
  * Runs traces and experiments on a {@link ProcessCell}, in a task scope of its own. A process that does not start costs
- * only this cell. Any other failure is the harness's, and ends the run.
+ * only this cell. Any other failure is the harness's, and ends the task.
  */
-final class SupervisedCell implements ExperimentCell, AutoCloseable {
+public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private final TaskScope runTasks;
     private final TaskScope tasks;
     private final ProcessCell cell;
     private final CellExplorer explorer;
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
-    private final Map<RecordId, Status> reportedStatuses = new HashMap<>();
-    /** The scheduler does not know these. */
-    private final Set<RecordId> restagedAttempts = new HashSet<>();
-
     private boolean hasRunControls;
     private boolean canShiftClocks;
     private volatile boolean isClean = true;
     private volatile boolean hasFailedOver;
 
-    SupervisedCell(Plan plan, TaskScope runTasks, Function<TaskScope, ProcessCell> cellFactory) {
+    private SupervisedCell(Plan plan, TaskScope runTasks, Function<TaskScope, ProcessCell> cellFactory) {
         this.runTasks = runTasks;
         tasks = runTasks.openChildScope(this::handleFailure);
         cell = cellFactory.apply(tasks);
         explorer = new CellExplorer(cell, plan, cell::listRecords);
+    }
+
+    /** Starts no process. The cell owns {@code launcher}. */
+    public static SupervisedCell createCell(int number, RunContext context, LinkProxy proxy, EngineLauncher launcher) {
+        return new SupervisedCell(
+                context.plan(), context.tasks(), tasks -> new ProcessCell(number, context, proxy, launcher, tasks));
+    }
+
+    public JobRunner createJobRunner(ExperimentPlanner planner) {
+        return new JobRunner(this, planner, cell.getStallThreshold());
     }
 
     @Override
@@ -73,47 +79,45 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         });
     }
 
-    /** Must precede {@link #startCell}. */
-    void enableClockShifts(Path library, ClockMode mode) {
-        cell.enableClockShifts(library, mode);
-        canShiftClocks = true;
+    /**
+     * Gives the cell the special kind that {@code job} needs, and returns false if it needs none or this machine lacks it. Must
+     * precede {@link #startCell}.
+     */
+    public boolean enableKindOf(Job job) {
+        Optional<Path> library = job.getClockMode() == ClockMode.REAL ? Optional.empty() : Libfaketime.findLibrary();
+        library.ifPresent(path -> cell.enableClockShifts(path, job.getClockMode()));
+        canShiftClocks = library.isPresent();
+        return canShiftClocks;
     }
 
-    void recordEvent(Event event) {
+    @Override
+    public void recordEvent(Event event) {
         cell.getRecorder().recordEvent(event);
     }
 
     @Override
     public JobResult runJob(Job job) {
-        Stopwatch age = new Stopwatch(cell.getRecorder());
         resetExitCounts();
         if (job.traced()) {
             Optional<Trace> trace = callInCell(Optional.empty(), () -> traceExperiment(job.experiment()));
-            return new JobResult(
-                    job,
-                    trace.isPresent() ? Status.LANDED : Status.UNFINISHED,
-                    trace.orElse(null),
-                    age.getElapsedTime());
+            return new JobResult(job, trace.isPresent() ? Status.LANDED : Status.UNFINISHED, trace.orElse(null));
         }
         Status status = callInCell(Status.UNFINISHED, () -> runExperiment(job.experiment()));
-        return new JobResult(job, status, null, age.getElapsedTime());
+        return new JobResult(job, status, null);
     }
 
     @Override
     public JobResult restageJob(Job job) {
-        Stopwatch age = new Stopwatch(cell.getRecorder());
         resetExitCounts();
         Status status = callInCell(Status.UNFINISHED, () -> {
             explorer.runExperiment(job.experiment());
             cleanCell();
-            ExperimentAttempt attempt = listAttempts().getLast();
-            restagedAttempts.add(attempt.records().getFirst().id());
-            return attempt.status();
+            return listAttempts().getLast().status();
         });
-        return new JobResult(job, status, null, age.getElapsedTime());
+        return new JobResult(job, status, null);
     }
 
-    void runClosingWorkflow() {
+    public void runClosingWorkflow() {
         if (!isStopped()) {
             var _ = callInCell(false, () -> {
                 cell.runClosingWorkflow();
@@ -122,25 +126,20 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         }
     }
 
-    /** No job may be running. */
-    List<RestagingQueue.Outcome> listOutcomes() {
+    @Override
+    public List<RetryRules.Outcome> listOutcomes() {
         HostSurvival survival = new HostSurvival(cell.listRecords());
         return listAttempts().stream()
                 .map(attempt ->
-                        new RestagingQueue.Outcome(attempt.experiment(), attempt.status(), survival.isErased(attempt)))
+                        new RetryRules.Outcome(attempt.experiment(), attempt.status(), survival.isErased(attempt)))
                 .toList();
     }
 
-    /** Returns, once each, the attempts that noise touched and whose results did not say so. No job may be running. */
-    List<JobResult> pollCorrections() {
-        return listAttempts().stream()
-                .filter(attempt -> attempt.status() == Status.LAB_NOISE || attempt.status() == Status.ENGINE_NOISE)
-                .filter(attempt ->
-                        !restagedAttempts.contains(attempt.records().getFirst().id()))
-                .filter(this::markReported)
-                .map(attempt ->
-                        new JobResult(new Job(attempt.experiment(), false), attempt.status(), null, Duration.ZERO))
-                .toList();
+    @Override
+    public boolean hasFailedTrace(Experiment base) {
+        return cell.listRecords().stream()
+                .anyMatch(record -> record.event() instanceof TraceFailed failed
+                        && failed.base().equals(base));
     }
 
     /** A correct process may exit upon each injected fault, and a cell can get any number of jobs. */
@@ -173,9 +172,7 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
             cleanCell();
         }
         // A stall is recorded when it ends, so the status is derived last.
-        ExperimentAttempt attempt = listAttempts().getLast();
-        markReported(attempt);
-        return attempt.status();
+        return listAttempts().getLast().status();
     }
 
     /** After a jump, an engine may have forgotten its workflows and its clocks may disagree, so it gets no further job. */
@@ -189,11 +186,6 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         isClean = false;
     }
 
-    /** Returns whether the status differs from the one that was reported before. */
-    private boolean markReported(ExperimentAttempt attempt) {
-        return reportedStatuses.put(attempt.records().getFirst().id(), attempt.status()) != attempt.status();
-    }
-
     private List<ExperimentAttempt> listAttempts() {
         return ExperimentAttempt.listAttempts(cell.listRecords(), cell.getStallThreshold());
     }
@@ -203,25 +195,28 @@ final class SupervisedCell implements ExperimentCell, AutoCloseable {
         return isClean && !hasFailedOver && !isStopped();
     }
 
-    @Override
+    /** A failover may be irreversible, so the cell then takes no further job. */
     public boolean hasFailedOver() {
         return hasFailedOver;
     }
 
-    @Override
     public boolean isStopped() {
         return isStopped.get();
     }
 
-    @Override
-    public void stopCell(String cause) {
+    /** Returns whether the cell has been stopped, and its processes are gone. */
+    public boolean hasClosed() {
+        return closure.isDone();
+    }
+
+    private void stopCell(String cause) {
         if (isStopped.compareAndSet(false, true)) {
             cell.stopCell(cause);
             closure.complete(true);
         }
     }
 
-    Collection<Host> listRunningHosts() {
+    public Collection<Host> listRunningHosts() {
         return isStopped() ? List.of() : cell.getDeployment().getHosts();
     }
 

@@ -20,25 +20,17 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
     private static final int MAX_LENGTH = 16;
     private static final int STEPS_PER_LEASE = 50;
 
-    public Job(Experiment experiment, boolean traced) {
-        this(experiment, traced, false);
-    }
-
     /** A later job on its cell could restart its hosts, and it would then have to run again. */
     public boolean runsLast() {
         return !traced && SurvivedFaults.runsLast(experiment);
     }
 
-    boolean needsClockCell() {
-        return experiment.findClockAction().isPresent();
+    public String getCellKind() {
+        return getClockMode().name();
     }
 
-    public String getCellKind() {
-        return experiment
-                .findClockAction()
-                .map(ActionKind::getClockMode)
-                .orElse(ClockMode.REAL)
-                .name();
+    public ClockMode getClockMode() {
+        return experiment.findClockAction().map(ActionKind::getClockMode).orElse(ClockMode.REAL);
     }
 
     /**

@@ -3,110 +3,127 @@ package dev.effectcert.experiment.cell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.experiment.cell.CellCapacity.Offer;
+import dev.effectcert.experiment.cell.CellCapacity.State;
+import dev.effectcert.supervisor.sandbox.Sandbox;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CellCapacityTest {
     private final FakeMachine machine = new FakeMachine();
     private double sandboxUsage;
     private long freeDiskMib = 100_000;
-    private final CellCapacity capacity = new CellCapacity(20, machine, () -> sandboxUsage, () -> freeDiskMib << 20);
+    private final CellCapacity capacity = new CellCapacity(24, machine, () -> freeDiskMib << 20);
+    private final CellCapacity.MainTask mainTask = capacity.addMainTask();
 
     @Test
     void shouldRefuseMachineThatFitsNoCell() {
         machine.availableMib = 100;
 
-        assertThatThrownBy(capacity::reserveMemory)
+        assertThatThrownBy(capacity::requireMemory)
                 .hasMessage(
                         "no cell fits this machine: one needs at least 256 MiB of memory, but 100 MiB is available");
     }
 
     @Test
     void shouldLeaveHalfOfTheAvailableMemory() {
-        capacity.reserveMemory();
-
+        capacity.measureOffer();
         machine.availableMib = 32_600;
-        assertThat(capacity.admitsCell(10, 0)).isTrue();
-        assertThat(capacity.admitsCell(10, 1)).isFalse();
+
+        addCells(10, State.WORKING);
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(11);
+        addCells(1, State.STARTING);
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(11);
     }
 
     @Test
     void shouldLeaveHalfOfEverySandboxLimit() {
-        assertThat(capacity.admitsCell(10, 0)).isTrue();
+        addCells(10, State.WORKING);
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(14);
         sandboxUsage = 0.5;
-        assertThat(capacity.admitsCell(10, 0)).isFalse();
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(10);
     }
 
     @Test
-    void shouldNotFillTheDisk() {
+    void shouldNotFillTheDiskButAdmitTheFirstCell() {
+        freeDiskMib = 400;
+        assertThat(capacity.measureOffer().cellCount()).isOne();
+        addCells(1, State.WORKING);
+        assertThat(capacity.measureOffer().cellCount()).isOne();
         freeDiskMib = 450;
-
-        assertThat(capacity.admitsCell(1, 0)).isTrue();
-        assertThat(capacity.admitsCell(2, 1)).isFalse();
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(2);
     }
 
     @Test
-    void shouldAddNoMoreThanTheMinimumOfScenarioCellsOnBusyMachine() {
-        capacity.setPhase(Phase.SCENARIOS);
-        assertThat(capacity.computeBusyLimit(6)).isEqualTo(14);
-
+    void shouldOfferOnlyTheMinimumOfScenarioCellsOnBusyMachine() {
+        mainTask.setAwaitingScenarios(true);
+        addCells(6, State.WORKING);
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(14);
         machine.processorLoad = 0.95;
-        assertThat(capacity.computeBusyLimit(6)).isEqualTo(6);
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(6);
     }
 
     @Test
-    void shouldLimitCellsAndConcurrentStarts() {
-        assertThat(capacity.admitsCell(19, 3)).isTrue();
-        assertThat(capacity.admitsCell(19, 4)).isFalse();
-        assertThat(capacity.admitsCell(20, 0)).isFalse();
+    void shouldLimitSlotsAndConcurrentStarts() {
+        addCells(19, State.WORKING);
+        addCells(3, State.STARTING);
+
+        assertThat(capacity.measureOffer()).isEqualTo(new Offer(24, 23));
     }
 
     @Test
     void shouldYieldBusyProcessorsToMainDeployment() {
-        assertThat(capacity.computeBusyLimit(10)).isEqualTo(14);
+        addCells(18, State.WORKING);
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(22);
         machine.processorLoad = 0.9;
-        assertThat(capacity.computeBusyLimit(10)).isEqualTo(4);
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(4);
 
-        capacity.setPhase(Phase.HEALING);
-        assertThat(capacity.computeBusyLimit(20)).isEqualTo(24);
-
+        mainTask.close();
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(22);
         machine.processorLoad = 0.96;
-        assertThat(capacity.computeBusyLimit(10)).isEqualTo(16);
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(16);
     }
 
     @Test
     void shouldUseIdleCellsButAddNoneUnderLastingLoad() {
+        addCells(10, State.WORKING);
         machine.processorLoad = 0.85;
-        assertThat(capacity.computeBusyLimit(10)).isEqualTo(14);
-        assertThat(capacity.admitsCell(10, 0)).isTrue();
-
-        for (int sample = 0; sample < 30; sample++) {
-            assertThat(capacity.computeBusyLimit(10)).isEqualTo(14);
-        }
-        assertThat(capacity.admitsCell(10, 0)).isFalse();
+        assertThat(capacity.measureOffer()).isEqualTo(new Offer(14, 14));
+        IntStream.range(0, 30).forEach(_ -> capacity.measureOffer());
+        assertThat(capacity.measureOffer()).isEqualTo(new Offer(14, 10));
     }
 
     @Test
-    void shouldLeaveMoreIdleTimeAfterStallOfTheLab() {
-        machine.processorLoad = 0.85;
-        capacity.noteLabStall();
-
-        assertThat(capacity.computeBusyLimit(10)).isEqualTo(4);
-    }
-
-    @Test
-    void shouldUseMoreDescriptorsAfterTheLoad() {
+    void shouldUseMoreDescriptorsWithoutMainWork() {
+        addCells(10, State.WORKING);
         machine.descriptorUsage = 0.6;
-        assertThat(capacity.admitsCell(10, 0)).isFalse();
-
-        capacity.setPhase(Phase.HEALING);
-        assertThat(capacity.admitsCell(10, 0)).isTrue();
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(10);
+        mainTask.close();
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(14);
     }
 
     @Test
-    void shouldPauseForTheLoadOnIdleMachine() {
-        capacity.setPhase(Phase.LOAD);
+    void shouldWithholdTheSlotOfCellThatRepeatsAnAttempt() {
+        machine.processorLoad = 1;
+        CellCapacity.CellTask cell = capacity.addCellTask();
+        cell.setState(State.IDLE);
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(4);
 
-        assertThat(capacity.computeBusyLimit(10)).isZero();
+        cell.runInSlot(() -> assertThat(capacity.measureOffer().slotCount()).isEqualTo(3));
+
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(4);
+    }
+
+    private void addCells(int count, State state) {
+        for (int index = 0; index < count; index++) {
+            CellCapacity.CellTask cell = capacity.addCellTask();
+            cell.setState(state);
+            cell.setSandbox(new Sandbox() {
+                @Override
+                public double getUsageShare() {
+                    return sandboxUsage;
+                }
+            });
+        }
     }
 }

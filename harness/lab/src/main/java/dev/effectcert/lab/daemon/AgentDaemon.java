@@ -1,6 +1,7 @@
 package dev.effectcert.lab.daemon;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.effectcert.agent.AgentLimits;
 import dev.effectcert.agent.AgentServer;
 import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Capacity;
@@ -44,6 +45,7 @@ public final class AgentDaemon {
         Path directory = lab.getDataDirectory(node);
         Credentials credentials = new CredentialFiles(lab).loadCredentials(node);
         Isolation isolation = Isolation.verifySupport(lab.config().isolation(), directory, lab.listPrivatePaths());
+        Capacity capacity = chooseCapacity(node);
         Vertx vertx = VertxRuntime.createVertx(EVENT_LOOP_COUNT);
         try (ArchiveStore archives =
                         new ArchiveStore(vertx, credentials, lab.config().listRegistryMembers());
@@ -54,7 +56,7 @@ public final class AgentDaemon {
                         lab.config().resolveListenAddress(node.address()),
                         runs.getRunsDirectory(),
                         isolation,
-                        node.maxCellsPerRun(),
+                        new AgentLimits(node.maxCellsPerRun(), capacity.hosts(), capacity.runs()),
                         runs::listInstalledFiles);
                 WitnessProbes probes = new WitnessProbes(new JsonClient(vertx, credentials), lab.config());
                 DiskMonitor disk =
@@ -68,7 +70,7 @@ public final class AgentDaemon {
             NodeEndpoints.addRoutes(
                     server.getServer(),
                     credentials,
-                    () -> disk.describeHealth(true, "ready", describeAgent(node, runs, probes)),
+                    () -> disk.describeHealth(true, "ready", describeAgent(capacity, runs, probes)),
                     meters -> Gauge.builder(
                                     "effectcert.agent.runs",
                                     () -> runs.listRunIds().size())
@@ -78,12 +80,19 @@ public final class AgentDaemon {
         }
     }
 
-    private static NodeHealth.AgentDetails describeAgent(
-            NodeConfig.Agent node, RunDirectories runs, WitnessProbes probes) {
+    private static NodeHealth.AgentDetails describeAgent(Capacity capacity, RunDirectories runs, WitnessProbes probes) {
+        return new NodeHealth.AgentDetails(
+                capacity,
+                Runtime.getRuntime().availableProcessors(),
+                runs.listRunIds(),
+                probes.listUnreachableWitnesses());
+    }
+
+    private static Capacity chooseCapacity(NodeConfig.Agent node) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         long memoryBytes = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getTotalMemorySize();
-        Capacity capacity = new Capacity(
+        return new Capacity(
                 Objects.requireNonNullElse(
                         node.maxHosts(),
                         Math.min(
@@ -93,6 +102,5 @@ public final class AgentDaemon {
                                         coreCount * DEFAULT_HOSTS_PER_CORE),
                                 FileDescriptors.measureProcess().computeMaxHosts())),
                 Objects.requireNonNullElse(node.maxRuns(), Math.max(1, coreCount / DEFAULT_CORES_PER_RUN)));
-        return new NodeHealth.AgentDetails(capacity, coreCount, runs.listRunIds(), probes.listUnreachableWitnesses());
     }
 }

@@ -89,6 +89,15 @@ public final class RunDirectory implements AutoCloseable {
         }
     }
 
+    /** Deletes everything but the logs. Close the sandbox first. */
+    public void deleteData() throws IOException {
+        for (Path directory : List.of(data, root.resolve("sandbox"))) {
+            if (Files.exists(directory)) {
+                PathUtils.deleteDirectory(directory);
+            }
+        }
+    }
+
     /** Deletes the directory and its contents. */
     @Override
     public void close() throws IOException {

@@ -3,6 +3,7 @@ package dev.effectcert.agent.api.task;
 import dev.effectcert.agent.api.Progress;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,27 @@ public record TaskStatus(
                 new Progress.Counts(0, 0, 0, 0, 0),
                 Duration.ZERO,
                 stage == Stage.FAILED ? new Progress.Failure(Progress.Failure.Kind.HARNESS, "the task failed") : null);
+    }
+
+    /** Creates the status of a task that the harness could not run. */
+    public static TaskStatus createFailed(TaskId id, String cause) {
+        return new TaskStatus(
+                id,
+                Stage.FAILED,
+                0,
+                0,
+                List.of(),
+                new Progress.Counts(0, 0, 0, 0, 0),
+                Duration.ZERO,
+                new Progress.Failure(Progress.Failure.Kind.HARNESS, cause));
+    }
+
+    /** Leaves out the follow-ups of the first {@code count} reports. */
+    public TaskStatus omitFollowUps(int count) {
+        List<WorkReport> shortReports = IntStream.range(0, reports.size())
+                .mapToObj(index -> index < count ? reports.get(index).withoutFollowUps() : reports.get(index))
+                .toList();
+        return new TaskStatus(id, stage, phaseCount, activityCount, shortReports, counts, quietAccrued, failure);
     }
 
     public enum Stage {

@@ -1,0 +1,112 @@
+package dev.effectcert.agent;
+
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkItems;
+import dev.effectcert.agent.api.task.WorkReport;
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
+import dev.effectcert.experiment.cell.CellCapacity;
+import dev.effectcert.experiment.cell.CellLosses;
+import dev.effectcert.experiment.cell.JobRunner;
+import dev.effectcert.experiment.cell.SupervisedCell;
+import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.scheduler.ExperimentPlanner;
+import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.supervisor.task.Waits;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The one cell of a task. It starts with the first item, which decides its kind. Thread-safe. */
+final class CellWork implements TaskWork {
+    private final RunContext context;
+    private final CellLosses losses;
+    private final SupervisedCell cell;
+    private final JobRunner runner;
+    private final CompletableFuture<?> canaries;
+    private final CellCapacity.CellTask usage;
+    private boolean hasStarted;
+    private boolean isSpecial;
+
+    CellWork(RunContext context, CellWorkspace workspace, CellCapacity.CellTask usage, CellLosses losses) {
+        this.context = context;
+        this.usage = usage;
+        this.losses = losses;
+        PhaseRunner.recordMonitoring(context);
+        canaries = context.gateway().startCanaries();
+        cell = workspace.createCell(context);
+        runner = cell.createJobRunner(
+                new ExperimentPlanner(context.share().run(), context.plan().getScenarios()));
+    }
+
+    @Override
+    public WorkReport runItem(WorkItem item) {
+        Job job = Objects.requireNonNull(item.job(), () -> "item " + item.id() + " has no job for a cell");
+        if (!hasStarted) {
+            hasStarted = true;
+            startCell(job);
+        }
+        usage.setState(CellCapacity.State.WORKING);
+        JobRunner.JobReport report = runner.runJob(job);
+        usage.setState(CellCapacity.State.IDLE);
+        // A special cell may be spent by design, as after a jump of its clocks.
+        if (!isSpecial) {
+            losses.countJob(!cell.isReusable() && !cell.hasFailedOver());
+        }
+        Optional<String> abandonCause = losses.findAbandonCause();
+        // The judge would otherwise take the missing experiments for an omission of the harness.
+        abandonCause.ifPresent(cause -> cell.recordEvent(new PhaseAbandoned(Phase.HEALING, cause)));
+        return new WorkReport(
+                report.needsRetry() || cell.isStopped(),
+                !cell.isReusable() || abandonCause.isPresent(),
+                WorkItems.fromJobs(report.followUps()),
+                abandonCause.isPresent());
+    }
+
+    @Override
+    public void finishWork() {
+        runner.finishJobs(usage::runInSlot);
+        Waits.awaitResult(canaries);
+    }
+
+    @Override
+    public void runClosingWorkflows() {
+        cell.runClosingWorkflow();
+    }
+
+    @Override
+    public void skipRemainingWork() {
+        context.recordEvent(new RemainingWorkSkipped());
+        runner.skipRemainingAttempts();
+    }
+
+    @Override
+    public boolean isStopped() {
+        return cell.hasClosed();
+    }
+
+    @Override
+    public boolean isTimeCritical() {
+        return usage.isBusy();
+    }
+
+    @Override
+    public List<Host> listHosts() {
+        return List.copyOf(cell.listRunningHosts());
+    }
+
+    @Override
+    public void close() {
+        cell.close();
+    }
+
+    private void startCell(Job job) {
+        isSpecial = losses.isKindAvailable(job.getCellKind()) && cell.enableKindOf(job);
+        if (!runner.startCell() && isSpecial) {
+            losses.markKindUnavailable(job.getCellKind());
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.effectcert.agent;
+
+import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkReport;
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.experiment.cell.CellCapacity;
+import dev.effectcert.experiment.fault.FaultLog;
+import dev.effectcert.experiment.run.Deployment;
+import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.proxy.TunnelServer;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.List;
+
+/** This agent's part of a main deployment, which takes the phases in step with the task's other members. Thread-safe. */
+final class MainWork implements TaskWork {
+    private static final List<Phase> PHASES = Phase.SEQUENCE.subList(0, Phase.SEQUENCE.indexOf(Phase.QUIET));
+
+    private final RunContext context;
+    private final TunnelServer tunnels;
+    private final CellCapacity.MainTask usage;
+    private final Deployment deployment;
+    private final LinkProxy proxy;
+    private final FaultLog faultLog;
+    private final PhaseRunner runner;
+    private int phaseLimit;
+    private volatile int phaseCount;
+
+    MainWork(RunContext context, RunHooks hooks, Workspace workspace, AgentServices agent, Duration outageTimeout) {
+        this.context = context;
+        tunnels = agent.tunnels();
+        deployment = context.createMainDeployment(workspace.getDirectory(), workspace.getSandbox());
+        proxy = context.openProxy(deployment, agent.client(), outageTimeout);
+        faultLog = new FaultLog(context.gateway().getRecorder(), context.listOwnFaults());
+        runner = new PhaseRunner(context, deployment, proxy, faultLog, hooks);
+        tunnels.register(proxy);
+        usage = agent.capacity().addMainTask();
+    }
+
+    @Override
+    public WorkReport runItem(WorkItem item) {
+        for (Phase phase : PHASES) {
+            // A single member has no other to wait for. The coordinator still says when its machine is free for the
+            // load.
+            if (context.share().agents().size() > 1 || phase == Phase.LOAD) {
+                Waits.runBlocking(this::awaitPermission);
+            }
+            if (phase == Phase.SCENARIOS && context.plan().hasOnlyScenarios()) {
+                usage.setAwaitingScenarios(true);
+            } else if (phase == Phase.LOAD) {
+                usage.setAwaitingScenarios(false);
+            }
+            runner.runPhase(phase);
+            countPhase();
+        }
+        usage.close();
+        return new WorkReport(false, true, List.of());
+    }
+
+    @Override
+    public void finishWork() {}
+
+    @Override
+    public void runClosingWorkflows() {
+        runner.runClosingWorkflows();
+    }
+
+    @Override
+    public synchronized void allowPhases(int limit) {
+        phaseLimit = limit;
+        notifyAll();
+    }
+
+    @Override
+    public int getPhaseCount() {
+        return phaseCount;
+    }
+
+    @Override
+    public void skipRemainingWork() {
+        runner.skipRemainingWork();
+    }
+
+    @Override
+    public void recordAbort(Progress.Failure failure) {
+        if (failure.kind() == Progress.Failure.Kind.ENGINE_START) {
+            context.recordEvent(new PhaseAbandoned(Phase.SEQUENCE.get(phaseCount), failure.message()));
+        }
+        faultLog.skipRemainingFaults();
+    }
+
+    @Override
+    public List<Host> listHosts() {
+        return List.copyOf(deployment.getHosts());
+    }
+
+    @Override
+    public Progress.Counts getCounts() {
+        return runner.getCounts();
+    }
+
+    @Override
+    public void close() {
+        usage.close();
+        tunnels.unregister(context.share().run().runId());
+        try (proxy) {
+            deployment.close();
+        }
+    }
+
+    private synchronized void awaitPermission() throws InterruptedException {
+        while (phaseLimit <= phaseCount) {
+            wait();
+        }
+    }
+
+    private synchronized void countPhase() {
+        phaseCount++;
+    }
+}

@@ -1,0 +1,232 @@
+package dev.effectcert.agent;
+
+import dev.effectcert.agent.api.Progress.Failure;
+import dev.effectcert.agent.api.RunAssignment;
+import dev.effectcert.agent.api.task.TaskId;
+import dev.effectcert.agent.api.task.TaskOrder;
+import dev.effectcert.agent.api.task.TaskStatus;
+import dev.effectcert.agent.api.task.TaskStatus.Stage;
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkReport;
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.experiment.run.Host;
+import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.run.RunShare;
+import dev.effectcert.gateway.Gateway;
+import dev.effectcert.gateway.GatewayConfig;
+import dev.effectcert.gateway.HttpGateway;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.supervisor.engine.EngineStartException;
+import dev.effectcert.supervisor.task.StartPolicy;
+import dev.effectcert.supervisor.task.TaskScope;
+import dev.effectcert.supervisor.task.Waits;
+import io.vertx.core.Vertx;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One task on this agent, from its first item to its seal. Only the constructor and {@link #close} block. Thread-safe. */
+final class TaskSession implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskSession.class);
+    /** How long the records of a failure may take to reach the witness. */
+    private static final Duration STORAGE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final TaskId id;
+    private final BuildInventory build;
+    private final Workspace workspace;
+    private final Gateway gateway;
+    private final TaskScope tasks = new TaskScope(this::handleFailure);
+    private final RunContext context;
+    private final TaskWork work;
+    private final TaskSeal seal;
+    private final TaskMonitor monitor;
+    private final List<WorkReport> reports = new CopyOnWriteArrayList<>();
+    private final AtomicBoolean hasEnded = new AtomicBoolean();
+    private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(true);
+    private volatile boolean isWindowStarted;
+    private volatile @Nullable Failure failure;
+
+    /** {@code gatewayVertx} is null for a gateway with event loops of its own. */
+    TaskSession(
+            TaskOrder order,
+            AssignedRun run,
+            Workspace workspace,
+            @Nullable Vertx gatewayVertx,
+            BiFunction<RunContext, RunHooks, TaskWork> workFactory) {
+        id = order.id();
+        build = run.getBuild();
+        this.workspace = workspace;
+        RunAssignment assignment = run.getAssignment();
+        Plan plan = run.getPlan();
+        RunShare share = run.describeShare(order);
+        RunHooks hooks = new RunHooks(workspace::stopAtLimit);
+        gateway = HttpGateway.start(
+                new GatewayConfig(
+                        share.run(),
+                        plan,
+                        share.agentIndex(),
+                        share.stepTokens(),
+                        assignment.shards(),
+                        run.getCredentials(),
+                        workspace.getSandbox().getTrafficLimits()),
+                hooks,
+                gatewayVertx);
+        try {
+            gateway.listenInNetwork(workspace.getSandbox().getNetwork());
+            StartPolicy startPolicy = new StartRetries(
+                    gateway.getRecorder()::getTimeNs,
+                    Waits::sleepFor,
+                    gateway::getLastStallNs,
+                    build::requireFiles,
+                    gateway.getRecorder()::recordEvent,
+                    plan.getStallThreshold(),
+                    assignment.outageTimeout());
+            context = new RunContext(share, plan, gateway, tasks, workspace.getVertx(), startPolicy);
+            work = workFactory.apply(context, hooks);
+        } catch (RuntimeException e) {
+            var _ = gateway.close();
+            throw e;
+        }
+        seal = new TaskSeal(context, work, build);
+        monitor = new TaskMonitor(context, work, assignment.outageTimeout(), this::failTask);
+        tasks.startTask(monitor::monitorTask);
+        workspace.addSession(this);
+    }
+
+    TaskWork getWork() {
+        return work;
+    }
+
+    TaskSeal getSeal() {
+        return seal;
+    }
+
+    void addItem(WorkItem item) {
+        queueStep(() -> reports.add(work.runItem(item)));
+    }
+
+    void startQuietWindow() {
+        queueStep(() -> {
+            work.finishWork();
+            // The gateway measures quiet from this record.
+            recordEvent(new PhaseStarted(Phase.QUIET));
+            monitor.startDrainDeadline();
+            isWindowStarted = true;
+            ClosingRunner.runRounds(gateway, work);
+        });
+    }
+
+    TaskStatus getStatus() {
+        // It is read before the stage, so that activity between the two reads voids the coordinator's next round.
+        long activityCountBefore = gateway.getActivityCount();
+        Failure currentFailure = failure;
+        Stage stage = currentFailure != null
+                ? Stage.FAILED
+                : isWindowStarted && !hasEnded.get() ? seal.getStage() : Stage.ACTIVE;
+        return new TaskStatus(
+                id,
+                stage,
+                work.getPhaseCount(),
+                stage == Stage.QUIET ? activityCountBefore : gateway.getActivityCount(),
+                List.copyOf(reports),
+                work.getCounts(),
+                gateway.getAccruedQuiet(),
+                currentFailure);
+    }
+
+    void recordEvent(Event event) {
+        context.recordEvent(event);
+    }
+
+    /** {@code marker} has the agent's {@link System#nanoTime}. Only a task with several members is judged by it. */
+    void recordClockMarker(ClockMarker marker) {
+        long taskNs = gateway.convertNanoTime(marker.agentNs());
+        if (taskNs >= 0 && context.share().run().hasMainDeployment()) {
+            recordEvent(new ClockMarker(marker.epoch(), marker.sentNs(), taskNs, marker.receivedNs()));
+        }
+    }
+
+    void noteOutage(Duration duration, String problem) {
+        monitor.noteOutage(duration, problem);
+    }
+
+    void failTask(String cause) {
+        String message =
+                "agent %d of task %d failed: %s".formatted(context.share().agentIndex(), id.number(), cause);
+        endTask(new Failure(Failure.Kind.HARNESS, message), new HarnessFailed(message));
+    }
+
+    void stopAtLimit(LimitExceeded event) {
+        String message = "the engine exceeded isolation." + event.limit() + ": " + event.usage();
+        endTask(new Failure(Failure.Kind.LIMIT_EXCEEDED, message), event);
+    }
+
+    /** Leaves open streams open. */
+    @Override
+    public void close() {
+        hasEnded.set(true);
+        workspace.removeSession(this);
+        // The gateway ends first, so that no record shows the exits as the engine's. No task may then restart a
+        // process.
+        for (AutoCloseable resource :
+                List.<AutoCloseable>of(tasks::cancelTasks, () -> Waits.awaitResult(gateway.close()), tasks, work)) {
+            try {
+                resource.close();
+            } catch (Exception e) {
+                LOG.warn("Cannot release a resource of {}", id, e);
+            }
+        }
+    }
+
+    private synchronized void queueStep(Runnable step) {
+        CompletableFuture<?> previousStep = lastStep;
+        lastStep = tasks.forkTask(() -> {
+            Waits.awaitResult(previousStep);
+            step.run();
+        });
+    }
+
+    private void handleFailure(Throwable cause) {
+        if (cause instanceof EngineStartException) {
+            endTask(new Failure(Failure.Kind.ENGINE_START, Objects.requireNonNull(cause.getMessage())), null);
+        } else {
+            LOG.error("{} failed", id, cause);
+            failTask(cause.toString());
+        }
+    }
+
+    /** The first cause ends the task. It shows in the status once the witness has its records, since the fence follows. */
+    private void endTask(Failure cause, @Nullable Event record) {
+        if (seal.isSealed() || !hasEnded.compareAndSet(false, true)) {
+            return;
+        }
+        if (record != null) {
+            recordEvent(record);
+        }
+        work.recordAbort(cause);
+        work.listHosts().forEach(Host::recordCurrentStall);
+        build.describeMissingFile().ifPresent(problem -> recordEvent(new HarnessFailed(problem)));
+        Failure reported = gateway.findHarnessFailure()
+                .map(problem -> new Failure(Failure.Kind.HARNESS, problem))
+                .orElse(cause);
+        // Closed streams let the judge blame the engine. After a failure of the harness, the task is lost.
+        CompletableFuture<?> storage =
+                reported.kind() == Failure.Kind.HARNESS ? gateway.getRecorder().flushRecords() : gateway.forceSeal();
+        var _ = storage.orTimeout(STORAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> failure = reported);
+        tasks.cancelTasks();
+    }
+}

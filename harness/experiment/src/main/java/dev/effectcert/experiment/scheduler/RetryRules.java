@@ -1,0 +1,64 @@
+package dev.effectcert.experiment.scheduler;
+
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.SurvivedFaults;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Says when an experiment gets a further attempt on its cell. Every method is a pure function. */
+public final class RetryRules {
+    public static final int MAX_TRACE_ATTEMPTS = 3;
+    private static final int MAX_ATTEMPTS = 6;
+
+    /** {@code isErased} tells whether a host of the attempt's cell has exited since. */
+    public record Outcome(Experiment experiment, Status status, boolean isErased) {}
+
+    private RetryRules() {}
+
+    /** Returns whether attempts with {@code statuses} leave {@code job} in need of another. */
+    public static boolean needsAttempt(Job job, List<Status> statuses) {
+        if (!isOpen(statuses)) {
+            return false;
+        }
+        // A pass does not need a message that may not recur, but it gets as many chances as one that must.
+        List<Injection> injections = job.experiment().injections();
+        boolean hasMissedMessage = statuses.contains(Status.POINT_NOT_REACHED)
+                && injections.getFirst().point().kind().isMessage()
+                && injections.stream().skip(1).map(Injection::point).allMatch(Point.PREVIOUS_FAULT::equals);
+        return job.required()
+                || hasMissedMessage
+                || statuses.stream().filter(status -> !status.isDisturbed()).count()
+                        < ExperimentAttempt.MIN_UNDISTURBED_COUNT;
+    }
+
+    /** Lists the {@link SurvivedFaults} that landed, but only on hosts that were restarted later. */
+    public static List<Experiment> listRestagings(List<Outcome> outcomes) {
+        Map<Experiment, List<Status>> survivingStatuses = groupStatuses(
+                outcomes.stream().filter(outcome -> !outcome.isErased()).toList());
+        return outcomes.stream()
+                .filter(outcome -> outcome.status() == Status.LANDED)
+                .map(Outcome::experiment)
+                .filter(SurvivedFaults::containsExperiment)
+                .distinct()
+                .filter(experiment -> isOpen(survivingStatuses.getOrDefault(experiment, List.of())))
+                .toList();
+    }
+
+    public static Map<Experiment, List<Status>> groupStatuses(List<Outcome> outcomes) {
+        return outcomes.stream()
+                .collect(Collectors.groupingBy(
+                        Outcome::experiment, Collectors.mapping(Outcome::status, Collectors.toList())));
+    }
+
+    private static boolean isOpen(List<Status> statuses) {
+        return !statuses.contains(Status.LANDED)
+                && Collections.frequency(statuses, Status.INAPPLICABLE) < ExperimentAttempt.MIN_INAPPLICABLE_COUNT
+                && statuses.size() < MAX_ATTEMPTS;
+    }
+}

@@ -1,0 +1,218 @@
+package dev.effectcert.experiment.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.experiment.cell.JobRunner.JobReport;
+import dev.effectcert.experiment.scheduler.ExperimentPlanner;
+import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.JobResult;
+import dev.effectcert.experiment.scheduler.RetryRules.Outcome;
+import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JobRunnerTest {
+    private static final Manifest MANIFEST = Manifests.load(Path.of("../../engines/reference/engine.yaml"));
+    private static final ExperimentPlanner PLANNER = new ExperimentPlanner(
+            new RunDescription("run", "test", "sha256:0", 1, MANIFEST, Profiles.load(Profiles.THOROUGH), 1, 1, 1),
+            List.of());
+    private static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
+    private static final Job RESET = createJob(GATE, ActionKind.RESET_CONNECTIONS, true);
+    private static final Job TRACE = PLANNER.listInitialJobs().getFirst();
+    private static final JobReport FINISHED = new JobReport(false, List.of());
+
+    /** Each job that is not restaged restarts the hosts first. */
+    private static final class ScriptedCell implements ExperimentCell {
+        final List<Outcome> outcomes = new ArrayList<>();
+        final List<Experiment> restaged = new ArrayList<>();
+        final List<Event> events = new ArrayList<>();
+        Status status = Status.LANDED;
+        int maxJobCount = Integer.MAX_VALUE;
+        boolean hasFailedTrace;
+
+        @Override
+        public boolean startCell() {
+            return true;
+        }
+
+        @Override
+        public JobResult runJob(Job job) {
+            outcomes.replaceAll(outcome -> new Outcome(outcome.experiment(), outcome.status(), true));
+            outcomes.add(new Outcome(job.experiment(), status, false));
+            boolean hasTrace = job.traced() && status == Status.LANDED;
+            return new JobResult(
+                    job, status, hasTrace ? new Trace(job.experiment(), List.of(GATE), true, false) : null);
+        }
+
+        @Override
+        public JobResult restageJob(Job job) {
+            restaged.add(job.experiment());
+            outcomes.add(new Outcome(job.experiment(), status, false));
+            return new JobResult(job, status, null);
+        }
+
+        @Override
+        public boolean isReusable() {
+            return outcomes.size() < maxJobCount;
+        }
+
+        @Override
+        public List<Outcome> listOutcomes() {
+            return List.copyOf(outcomes);
+        }
+
+        @Override
+        public boolean hasFailedTrace(Experiment base) {
+            return hasFailedTrace;
+        }
+
+        @Override
+        public void recordEvent(Event event) {
+            events.add(event);
+        }
+    }
+
+    private final ScriptedCell cell = new ScriptedCell();
+    private final JobRunner runner = new JobRunner(cell, PLANNER, Duration.ZERO);
+
+    @ParameterizedTest
+    @CsvSource({
+        "LANDED, true, GATE, 1",
+        "INAPPLICABLE, true, GATE, 2",
+        "INAPPLICABLE, false, GATE, 2",
+        "POINT_NOT_REACHED, true, GATE, 6",
+        "POINT_NOT_REACHED, false, GATE, 2",
+        "POINT_NOT_REACHED, false, REPLY, 6",
+        "ACTION_NOT_APPLIED, true, GATE, 6",
+        "ACTION_NOT_APPLIED, false, REPLY, 2"
+    })
+    void shouldRepeatUndisturbedMiss(Status status, boolean isRequired, Point.Kind kind, int expectedAttemptCount) {
+        cell.status = status;
+        Point point = kind == Point.Kind.GATE ? GATE : new Point(kind, 0, "CLAIM ?", Point.Filter.ANY);
+
+        assertThat(runner.runJob(createJob(point, ActionKind.CRASH_HOST, isRequired)))
+                .isEqualTo(FINISHED);
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.outcomes).hasSize(expectedAttemptCount);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LAB_NOISE", "ENGINE_NOISE", "UNFINISHED"})
+    void shouldReturnDisturbedJobToTheQueue(Status status) {
+        cell.status = status;
+
+        assertThat(runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, false))).isEqualTo(JobReport.RETRY);
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.outcomes).hasSize(1);
+    }
+
+    @Test
+    void shouldReturnJobWhoseCellIsLostBetweenAttempts() {
+        cell.status = Status.INAPPLICABLE;
+        cell.maxJobCount = 1;
+
+        assertThat(runner.runJob(RESET)).isEqualTo(JobReport.RETRY);
+        assertThat(cell.outcomes).hasSize(1);
+    }
+
+    @Test
+    void shouldRepeatAttemptThatALaterRecordDiscards() {
+        Job job = createJob(GATE, ActionKind.CRASH_HOST, false);
+        assertThat(runner.runJob(job)).isEqualTo(FINISHED);
+        cell.outcomes.set(0, new Outcome(job.experiment(), Status.LAB_NOISE, false));
+
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.outcomes).extracting(Outcome::status).containsExactly(Status.LAB_NOISE, Status.LANDED);
+    }
+
+    @Test
+    void shouldRestageOnlySurvivedFaultsThatLandedBeforeARestart() {
+        runner.runJob(RESET);
+        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+        cell.status = Status.POINT_NOT_REACHED;
+        runner.runJob(createJob(GATE, ActionKind.DROP_ACK, false));
+        cell.status = Status.LANDED;
+        runner.runJob(createJob(GATE, ActionKind.PAUSE_HOST, true));
+
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.restaged).containsExactly(RESET.experiment());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LANDED, 1", "INAPPLICABLE, 2", "POINT_NOT_REACHED, 6", "LAB_NOISE, 6"})
+    void shouldRestageUntilEnoughAttemptsHaveSurvived(Status status, int expectedAttemptCount) {
+        runner.runJob(RESET);
+        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+        cell.status = status;
+
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.restaged).hasSize(expectedAttemptCount);
+    }
+
+    @Test
+    void shouldStartNoAttemptOnceWorkIsSkipped() {
+        runner.runJob(RESET);
+        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+
+        runner.skipRemainingAttempts();
+        assertThat(runner.runJob(TRACE)).isEqualTo(JobReport.RETRY);
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.outcomes).hasSize(2);
+    }
+
+    @Test
+    void shouldRecordEveryExperimentThatItReports() {
+        JobReport report = runner.runJob(TRACE);
+
+        assertThat(report.followUps())
+                .anyMatch(Job::required)
+                .containsExactlyInAnyOrderElementsOf(cell.events.stream()
+                        .map(ExperimentsPlanned.class::cast)
+                        .flatMap(planned -> planned.experiments().stream()
+                                .map(experiment -> new Job(experiment, false, planned.required())))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldGiveUpTraceOnlyIfTheEngineMadeItFail(boolean hasFailedTrace) {
+        cell.status = Status.UNFINISHED;
+        cell.hasFailedTrace = hasFailedTrace;
+
+        assertThat(runner.runJob(TRACE)).isEqualTo(new JobReport(!hasFailedTrace, List.of()));
+        assertThat(cell.outcomes).hasSize(3);
+    }
+
+    private static Job createJob(Point point, ActionKind action, boolean isRequired) {
+        Injection injection = new Injection(point, action, Release.AT_ONCE);
+        return new Job(
+                new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of(injection)), false, isRequired);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.effectcert.experiment.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.Enumerator;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.Scenario;
+import dev.effectcert.plan.experiment.ScenarioCatalog;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ExperimentPlannerTest {
+    private static final Manifest MANIFEST = Manifests.load(Path.of("../../engines/reference/engine.yaml"));
+    private static final List<Point> POINTS = List.of(
+            new Point(Point.Kind.REPLY, 0, "CLAIM ?", Point.Filter.ANY),
+            Point.atStep(Point.Kind.GATE, 1),
+            Point.atStep(Point.Kind.EFFECT, 1));
+    private static final Profile THOROUGH = Profiles.load(Profiles.THOROUGH);
+    private static final List<Scenario> SCENARIOS = ScenarioCatalog.listScenarios(MANIFEST, 2);
+
+    @Test
+    void shouldPlanScenariosInEveryProfileAndTraceOnlyForExperiments() {
+        List<Job> expected = SCENARIOS.stream()
+                .map(scenario -> new Job(scenario.experiment(), false, scenario.required()))
+                .toList();
+
+        assertThat(createPlanner(Profiles.load(Profiles.QUICK), null).listInitialJobs())
+                .containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(createPlanner(THOROUGH, null).listInitialJobs())
+                .anyMatch(Job::traced)
+                .extracting(Job::experiment)
+                .containsAll(expected.stream().map(Job::experiment).toList());
+    }
+
+    @Test
+    void shouldRequireEveryFaultAtATracedPoint() {
+        Trace trace = new Trace(Enumerator.listBases(MANIFEST, 1).getFirst(), POINTS, true, false);
+
+        assertThat(createPlanner(THOROUGH, null).listFollowUps(trace))
+                .doesNotHaveDuplicates()
+                .anyMatch(job -> !job.required())
+                .filteredOn(Job::required)
+                .extracting(Job::experiment)
+                .hasSameElementsAs(Enumerator.listRequired(MANIFEST, trace));
+    }
+
+    @Test
+    void shouldReplayOneExperimentWithoutTracing() {
+        Experiment experiment = SCENARIOS.getFirst().experiment();
+
+        assertThat(createPlanner(THOROUGH, experiment).listInitialJobs())
+                .containsExactly(new Job(experiment, false, true));
+    }
+
+    @Test
+    void shouldPlanOnlyExperimentsThatMatchFilter() {
+        Profile profile = Profiles.parseYaml("test", "experiments: {filter: '3-step.*pause the host'}");
+        ExperimentPlanner planner = createPlanner(profile, null);
+
+        assertThat(listAllJobs(planner).stream()
+                        .filter(job -> !planner.listInitialJobs().contains(job)))
+                .isNotEmpty()
+                .allSatisfy(
+                        job -> assertThat(job.experiment().describeExperiment()).contains("3-step", "pause the host"));
+    }
+
+    @Test
+    void shouldStartTracesFirstThenLongJobsAndLastThoseThatCauseNoRestart() {
+        List<Job> jobs = listAllJobs(createPlanner(THOROUGH, null)).stream()
+                .sorted(Comparator.comparingInt(Job::computePriority))
+                .dropWhile(Job::traced)
+                .toList();
+
+        assertThat(jobs).noneMatch(Job::traced);
+        assertThat(jobs.stream().dropWhile(job -> !job.runsLast())).isNotEmpty().allMatch(Job::runsLast);
+        List<Job> ordinaryJobs = jobs.stream()
+                .dropWhile(job -> !job.getCellKind().equals(Job.ORDINARY_CELL_KIND))
+                .filter(job -> !job.runsLast())
+                .toList();
+        assertThat(ordinaryJobs).extracting(Job::getCellKind).containsOnly(Job.ORDINARY_CELL_KIND);
+        assertThat(ordinaryJobs.getFirst().experiment().workflow().stepCount()).isEqualTo(1000);
+        assertThat(ordinaryJobs.getLast().experiment().injections())
+                .allMatch(injection -> injection.release() == Release.AT_ONCE);
+    }
+
+    private static ExperimentPlanner createPlanner(Profile profile, @Nullable Experiment replay) {
+        return new ExperimentPlanner(
+                new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 1, 1, 1).withReplay(replay),
+                SCENARIOS);
+    }
+
+    private static List<Job> listAllJobs(ExperimentPlanner planner) {
+        return planner.listInitialJobs().stream()
+                .flatMap(job -> Stream.concat(
+                        Stream.of(job),
+                        job.traced()
+                                ? planner.listFollowUps(new Trace(job.experiment(), POINTS, true, false)).stream()
+                                : Stream.of()))
+                .toList();
+    }
+}
