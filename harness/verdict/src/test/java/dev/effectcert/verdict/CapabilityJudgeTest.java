@@ -127,7 +127,7 @@ class CapabilityJudgeTest {
 
     private CellScript openCell(Experiment experiment, Capability... capabilities) {
         history = CellScript.createHistory(
-                Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, capabilities), 0);
+                Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT, capabilities));
         var _ = new CellScript(history, 1);
         return new CellScript(history, 0).requireExperiments(experiment).addEvents(new ExperimentStarted(experiment));
     }

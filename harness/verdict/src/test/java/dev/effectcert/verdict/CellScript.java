@@ -43,11 +43,12 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the records of one cell to a passing run. The cell has the number of its agent, and each call takes 10 ms. */
+/** Adds the records of one cell to a passing run. The cell has the number of its task, or else of its agent, and each call takes 10 ms. */
 final class CellScript {
     static final Experiment BASE = new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of());
 
@@ -59,9 +60,7 @@ final class CellScript {
     CellScript(History history, int agent) {
         this.history = history;
         this.agent = agent;
-        if (!history.run.isCellAgent(agent)) {
-            new PassingRun(history).addEarlierCanaries(agent);
-        }
+        new PassingRun(history).addEarlierCanaries(agent);
         addEvents(
                 new CellStarted(2),
                 new HostReady(History.A),
@@ -72,19 +71,14 @@ final class CellScript {
 
     /** Returns a run that passes once each of its two agents has a cell, and a required experiment has landed. */
     static History createHistory(Guarantee guarantee) {
-        return createHistory(guarantee, 0);
+        return createHistory(History.create(guarantee).run.manifest());
     }
 
-    static History createHistory(Guarantee guarantee, int cellAgentCount) {
-        return createHistory(History.create(guarantee).run.manifest(), cellAgentCount);
-    }
-
-    static History createHistory(Manifest manifest, int cellAgentCount) {
+    static History createHistory(Manifest manifest) {
         ObjectNode run = Json.MAPPER.valueToTree(History.create(manifest).run);
         run.withObject("profile")
                 .putPOJO("experiments", Profiles.load(Profiles.THOROUGH).experiments());
-        run.put("agentCount", 2 + cellAgentCount);
-        return new History(Json.decode(Json.encode(run), RunDescription.class).withCellAgents(cellAgentCount));
+        return new History(Json.decode(Json.encode(run), RunDescription.class));
     }
 
     static Injection createFault(ActionKind action) {
@@ -114,8 +108,9 @@ final class CellScript {
     }
 
     CellScript addEvents(Event... events) {
+        int cell = Objects.requireNonNullElse(history.run.findTaskNumber(), agent);
         return addAgentEvents(
-                Stream.of(events).map(event -> new InCell(agent, event)).toArray(Event[]::new));
+                Stream.of(events).map(event -> new InCell(cell, event)).toArray(Event[]::new));
     }
 
     CellScript addAgentEvents(Event... events) {

@@ -32,7 +32,6 @@ import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
-import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -76,7 +75,7 @@ class ExperimentJudgeTest {
         assertThat(verdict.coverage().experiments())
                 .usingRecursiveComparison()
                 .ignoringFields("clockFaults")
-                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, 0, 0, false, false, null, List.of()));
+                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, null, 0, false, false, null, List.of()));
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
     }
 
@@ -385,19 +384,6 @@ class ExperimentJudgeTest {
         assertThat(ExperimentShrinker.findSmallest(fromLoad, cells)).contains(SINGLE);
         assertThat(ExperimentShrinker.findSmallest(Finding.createForRun(Reason.LOST_EFFECT, ""), cells))
                 .isEmpty();
-    }
-
-    @Test
-    void shouldBlameTheEngineIfOnlyOneCellOverrunsTheDrainDeadline() {
-        startSingle()
-                .endExperiment()
-                .advanceTime(History.QUIET_MS + 16_000)
-                .submitWorkflow()
-                .sendEffect(A, "first")
-                .completeWorkflow();
-        history.addEvents(History.QUIET_MS + 17_000, 0, new DrainDeadlinePassed());
-
-        assertReason(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET);
     }
 
     @Test

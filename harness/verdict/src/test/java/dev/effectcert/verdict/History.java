@@ -9,7 +9,6 @@ import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.event.RunEvent.SealConfirmed;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
@@ -73,6 +72,11 @@ final class History {
         this.run = run;
         this.plan = plan;
         new PassingRun(this).addEvents();
+    }
+
+    /** Returns a passing task of this run. */
+    History createTask(int number, boolean hasMainDeployment) {
+        return new History(run.describeTask(number, hasMainDeployment ? run.agentCount() : 1, hasMainDeployment), plan);
     }
 
     static History create() {
@@ -252,7 +256,7 @@ final class History {
             }
         }
         Set<Integer> sealedAgents = entries.stream()
-                .filter(entry -> entry.event instanceof Sealed || entry.event instanceof SealConfirmed)
+                .filter(entry -> entry.event instanceof Sealed)
                 .map(Entry::agent)
                 .collect(Collectors.toSet());
         return workflowsByCell.entrySet().stream()

@@ -8,13 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
-import dev.effectcert.evidence.event.RunEvent.AgentDropped;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.StartFailed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
-import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,17 +93,6 @@ class LabStallTest {
                         new PhaseAbandoned(Phase.HOSTS, "host-4 was not ready"));
 
         assertThat(history.judgeReasons()).containsEntry(Requirement.EVIDENCE_COMPLETE, expected);
-    }
-
-    @Test
-    void shouldIgnoreALongStallOfADroppedAgent() {
-        History withCellAgent = CellScript.createHistory(Guarantee.EXACTLY_ONCE, 1);
-        withCellAgent
-                .addEvents(30_000, 2, new AgentStalled(MILLISECONDS.toNanos(30_000)))
-                .addEvents(31_000, 0, new AgentDropped(2))
-                .removeEvents(WorkflowCompleted.class, event -> event.workflow() == 0);
-
-        assertThat(withCellAgent.judgeReasons()).containsEntry(Requirement.NO_LOST_EFFECT, Reason.WORKFLOW_UNFINISHED);
     }
 
     @Test

@@ -37,6 +37,10 @@ record PassingRun(History history) {
 
     void addEvents() {
         Plan plan = history.plan;
+        if (history.run.task() != null && !history.run.hasMainDeployment()) {
+            addAgent(new HostGroup(0, 0, 0));
+            return;
+        }
         plan.getGroups().forEach(this::addAgent);
 
         List<PlannedWorkflow> workflows = plan.getWorkflows().stream()

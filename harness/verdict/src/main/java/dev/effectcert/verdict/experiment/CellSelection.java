@@ -35,11 +35,15 @@ record CellSelection(List<JudgedCell> counted, List<JudgedCell> discarded) {
                 .isPresent();
         Map<Boolean, List<JudgedCell>> cellsByCounting = cells.stream()
                 .collect(Collectors.partitioningBy(cell -> !cell.isLost()
-                        && (cell.givesCoverage()
-                                || hasRecurringFailure.test(cell)
-                                || !streamExperiments(cell).allMatch(repeated::contains))));
+                        && (cell.givesCoverage() || hasRecurringFailure.test(cell) || !isReplaced(cell, repeated))));
         return new CellSelection(
                 cellsByCounting.getOrDefault(true, List.of()), cellsByCounting.getOrDefault(false, List.of()));
+    }
+
+    private static boolean isReplaced(JudgedCell cell, Set<Experiment> repeated) {
+        return cell.getAttempts().isEmpty()
+                ? cell.findStop().isPresent()
+                : streamExperiments(cell).allMatch(repeated::contains);
     }
 
     private static Stream<Experiment> streamExperiments(JudgedCell cell) {

@@ -1,0 +1,273 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.TaskScript.SINGLE;
+import static dev.effectcert.verdict.TaskScript.startSingle;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.WorkIds;
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
+import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
+import dev.effectcert.evidence.event.RunEvent.LatencySample;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Task 1 is a cell whose records end 5 s into its experiments. */
+class LostCellTest {
+    private static final int LOST_TASK = 1;
+    private static final long LOSS_MS = 5000;
+
+    private TaskScript run;
+    private CellScript lostCell;
+
+    @Test
+    void shouldPassOnlyOnceItsExperimentsHaveBeenRepeated() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        startSingle(lostCell).endExperiment().addAgentEvents(new HarnessFailed("the disk is full"));
+        assertThat(run.evaluateSingle(LOST_TASK)).isEqualTo(ItemResult.INCONCLUSIVE);
+        assertThat(run.judgeRun().getResult(Requirement.EVIDENCE_COMPLETE).reason())
+                .isEqualTo(Reason.HARNESS_FAILED);
+
+        run.addCell();
+        assertThat(run.judgeRun().outcome()).as("without a repetition").isEqualTo(Outcome.RUNNER_BLOCKED);
+
+        Verdict verdict = run.addPassingCell().judgeRun();
+        assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
+        assertThat(verdict.coverage().tasks()).isEqualTo(new Coverage.Tasks(4, 1, List.of(), List.of()));
+
+        run.getTask(LOST_TASK).removeStream(new StreamId(0, 0, 0));
+        assertThat(run.judgeRun().outcome()).as("with a missing stream").isEqualTo(Outcome.RUNNER_BLOCKED);
+    }
+
+    @Test
+    void shouldNeedItsTraceAgain() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        Experiment base = new Experiment(WorkflowShape.TWO_STEPS, Precondition.SETTLED_STEP, List.of());
+        WorkflowTraced trace = new WorkflowTraced(new Trace(base, List.of(), true, false));
+        lostCell.addEvents(trace).requireExperiments(CellScript.createExperiment(ActionKind.CRASH_HOST));
+        CellScript cell = run.addCell().addEvents(new TracesPlanned(List.of(base)));
+        startSingle(cell).endExperiment();
+        assertThat(run.judgeTask(LOST_TASK).evaluateItem(WorkIds.forTrace(base)))
+                .isEqualTo(ItemResult.INCONCLUSIVE);
+        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+
+        cell.addEvents(trace);
+        assertThat(run.judgeTask(2).evaluateItem(WorkIds.forTrace(base))).isEqualTo(ItemResult.SETTLED);
+        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.PASS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "EXACTLY_ONCE, true, FAIL, 0",
+        "EXACTLY_ONCE, false, FAIL, 0",
+        "EFFECTIVELY_ONCE, true, PASS, 1",
+        "EFFECTIVELY_ONCE, false, PASS, 1"
+    })
+    void shouldCountARepeatJustBeforeTheLossOnlyIfNoRecordCouldRefuteIt(
+            Guarantee guarantee, boolean hasEnded, Outcome expected, int expectedUndecidedCount) {
+        startRun(guarantee);
+        startSingle(lostCell).sendEffect(B, "second");
+        if (hasEnded) {
+            lostCell.endExperiment();
+        }
+
+        assertVerdict(expected, expectedUndecidedCount);
+        assertThat(run.judgeTask(LOST_TASK).findViolation().isPresent()).isEqualTo(expected == Outcome.FAIL);
+    }
+
+    @Test
+    void shouldLetTheNextAttemptDecideAnUndecidedRepeat() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell).sendEffect(B, "second");
+        startSingle(run.addCell()).sendEffect(B, "second").endExperiment();
+
+        Verdict verdict = run.judgeRun();
+
+        assertThat(verdict.outcome()).isEqualTo(Outcome.FAIL);
+        assertThat(verdict.coverage().tasks().undecidedFindings())
+                .singleElement()
+                .returns("U1", Finding::id)
+                .returns(LOST_TASK, Finding::cell)
+                .returns(Optional.of(SINGLE), verdict::findExperiment);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, RUNNER_BLOCKED", "false, PASS"})
+    void shouldNotPassIfAStoredDuplicateLacksItsDeclaration(boolean hasDuplicate, Outcome expected) {
+        startRun(Guarantee.EXACTLY_ONCE);
+        startSingle(lostCell).sendEffect(B, hasDuplicate ? "second" : "first").endExperiment();
+        run.loseTask(
+                LOST_TASK,
+                record -> History.getTimeMs(record) <= LOSS_MS
+                        && !(record.event() instanceof InCell(int _, WorkflowDeclared _)));
+
+        assertVerdict(expected, 0);
+    }
+
+    @Test
+    void shouldNotListARepeatThatACrashExplains() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        lostCell.startExperiment(CellScript.createExperiment(ActionKind.CRASH_HOST))
+                .sendEffect(A, "first")
+                .crashOwner()
+                .restartOwner()
+                .sendEffect(B, "second")
+                .endExperiment();
+
+        assertVerdict(Outcome.PASS, 0);
+    }
+
+    /** A hold is recorded at its release. */
+    @ParameterizedTest
+    @EnumSource(names = {"DELAY_MESSAGE", "WITHHOLD_ACK"})
+    void shouldOnlyListARepeatDuringAHoldWhoseRecordWasLost(ActionKind hold) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        lostCell.startExperiment(CellScript.createExperiment(hold))
+                .sendEffect(A, "first")
+                .applyAction(0)
+                .advanceTime(2500)
+                .sendEffect(B, "second");
+
+        assertVerdict(Outcome.PASS, 1);
+    }
+
+    @Test
+    void shouldOnlyListAMissingEffect() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        lostCell.startExperiment(SINGLE).submitAgain(0).endExperiment();
+
+        assertVerdict(Outcome.PASS, 1);
+    }
+
+    enum MissingProof {
+        NONE,
+        OWNER_ACTIVITY,
+        EXPERIMENT_END,
+        PROBE_TIME,
+        GAPLESS_RECORDS,
+        PROMPT_STORE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldFailUnjustifiedRepeatOnceEveryExcuseWouldBeOnRecord(MissingProof missing) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell).addAgentEvents(new LatencySample(0, 0, 0, 0));
+        if (missing == MissingProof.PROMPT_STORE) {
+            lostCell.addEvents(new ServiceDelayed(A, "poll", 1, 1));
+        }
+        lostCell.sendEffect(B, "second").completeWorkflow();
+        if (missing != MissingProof.EXPERIMENT_END) {
+            lostCell.addEvents(new ExperimentEnded());
+        }
+        runLaterWorkflows(missing == MissingProof.OWNER_ACTIVITY ? List.of(B) : List.of(A, B));
+        lostCell.advanceTime(missing == MissingProof.PROBE_TIME ? 100 : 1100)
+                .addAgentEvents(new HarnessFailed("the disk is full"));
+        run.loseTask(
+                LOST_TASK,
+                record -> History.getTimeMs(record) <= LOSS_MS
+                        && !(missing == MissingProof.GAPLESS_RECORDS && record.event() instanceof LatencySample));
+
+        assertVerdict(missing == MissingProof.NONE ? Outcome.FAIL : Outcome.PASS, missing == MissingProof.NONE ? 0 : 1);
+    }
+
+    /** The disk's probe sleeps for half of the stall threshold, and then waits for all of it. */
+    @ParameterizedTest
+    @CsvSource({"700, PASS, 1", "1100, FAIL, 0"})
+    void shouldFailUnjustifiedRepeatOnlyOnceADiskStallWouldBeOnRecord(
+            long survivalMs, Outcome expected, int expectedUndecidedCount) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell).sendEffect(B, "second").endExperiment();
+        runLaterWorkflows(List.of(A, B));
+        lostCell.advanceTime(survivalMs).addAgentEvents(new HarnessFailed("the disk is full"));
+
+        assertVerdict(expected, expectedUndecidedCount);
+    }
+
+    /** Otherwise an engine could be tried again until it passed. */
+    @Test
+    void shouldKeepAnUndeterminedRepeatWhoseRecordsAreComplete() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell)
+                .advanceTime(2500)
+                .sendEffect(B, "second")
+                .addEvents(new HostStalled(A, MILLISECONDS.toNanos(2510)))
+                .endExperiment();
+        runLaterWorkflows(List.of(A, B));
+
+        assertVerdict(Outcome.BLOCKED, 0);
+    }
+
+    /** The correct engine's owner stalls and loses its lease. Its agent is lost before that stall ends. */
+    @Test
+    void limitUnjustifiedRepeatJustBeforeTheLossOfItsAgentDoesNotFail() {
+        List<EvidenceRecord> correct = recordTakeover(/* isOwnerStalled= */ true, Reason.UNDETERMINED_REPEAT);
+        List<EvidenceRecord> broken = recordTakeover(/* isOwnerStalled= */ false, Reason.UNJUSTIFIED_REPEAT);
+
+        assertThat(broken).isEqualTo(correct);
+        assertThatThrownBy(() ->
+                        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(Outcome.FAIL))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("PASS");
+    }
+
+    private List<EvidenceRecord> recordTakeover(boolean isOwnerStalled, Reason expectedWithoutLoss) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        startSingle(lostCell)
+                .advanceTime(2500)
+                .sendEffect(B, "second")
+                .endExperiment()
+                .advanceTime(3000);
+        if (isOwnerStalled) {
+            lostCell.addEvents(new HostStalled(A, MILLISECONDS.toNanos(5535)));
+        }
+        History history = run.getTask(LOST_TASK);
+        assertThat(ExperimentJudge.judgeCells(history.toEvidence()).findings())
+                .extracting(row -> row.finding().reason())
+                .contains(expectedWithoutLoss);
+        return history.listRecords().stream()
+                .filter(record -> History.getTimeMs(record) <= LOSS_MS)
+                .toList();
+    }
+
+    private void startRun(Guarantee guarantee) {
+        run = new TaskScript(guarantee);
+        run.addMain();
+        lostCell = run.addCell();
+        run.loseTask(LOST_TASK, LOSS_MS);
+    }
+
+    private void runLaterWorkflows(List<Sender> senders) {
+        senders.forEach(
+                sender -> lostCell.submitWorkflow().sendEffect(sender, "first").completeWorkflow());
+    }
+
+    private void assertVerdict(Outcome expected, int expectedUndecidedCount) {
+        Verdict verdict = run.addPassingCell().judgeRun();
+        assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(expected);
+        assertThat(verdict.coverage().tasks().undecidedFindings()).hasSize(expectedUndecidedCount);
+    }
+}

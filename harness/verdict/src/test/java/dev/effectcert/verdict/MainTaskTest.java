@@ -1,0 +1,160 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.TaskScript.startSingle;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.WorkIds;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.protocol.manifest.Guarantee;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Task 1 is the first attempt at the main deployment. Its agents record clock markers from 0 to 20 s. */
+class MainTaskTest {
+    private static final int FIRST_TASK = 1;
+
+    private TaskScript run;
+    private History first;
+
+    @Test
+    void shouldNeverPassWithoutASealedMainTask() {
+        run = new TaskScript(Guarantee.EXACTLY_ONCE);
+        assertThat(run.judgeRun().outcome()).as("without any task").isEqualTo(Outcome.RUNNER_BLOCKED);
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+
+        run.addMain();
+        run.loseTask(FIRST_TASK, History.SEAL_MS);
+        assertThat(evaluateFirst()).isEqualTo(ItemResult.INCONCLUSIVE);
+        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+
+        assertVerdictWithSecondTask(Outcome.PASS, 0);
+    }
+
+    @Test
+    void shouldKeepTheViolationOfACellIfTheMainTaskIsLost() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        run.loseTask(FIRST_TASK, 1000);
+        startSingle(run.addCell()).sendEffect(B, "second").endExperiment();
+
+        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.FAIL);
+    }
+
+    @Test
+    void shouldKeepAViolationThatNoRecordCouldRefute() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        first.scriptLoadStep().sendEffect(A, "first", 100).sendEffect(B, "second", 200);
+        run.loseTask(FIRST_TASK, 200);
+
+        assertThat(evaluateFirst()).isEqualTo(ItemResult.VIOLATED);
+        assertThat(assertVerdictWithSecondTask(Outcome.FAIL, 0)
+                        .getResult(Requirement.SINGLE_EFFECT)
+                        .findings())
+                .singleElement()
+                .returns(FIRST_TASK, Finding::task);
+    }
+
+    /** The hosts of agent 0 send other effects at 3 s, which shows that no stall of theirs is missing. */
+    @ParameterizedTest
+    @CsvSource({"10000, 10000, FAIL, 0", "3200, 10000, PASS, 1", "10000, 500, PASS, 1"})
+    void shouldCountAnUnjustifiedRepeatOnlyIfEveryMemberOutlivedIt(
+            long ownEndMs, long otherEndMs, Outcome expected, int expectedUndecidedCount) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        first.scriptLoadStep()
+                .holdAtGate(A, "first", 50, 60)
+                .sendEffect(A, "first", 100)
+                .holdAtGate(B, "second", 150, 160)
+                .sendEffect(B, "second", 200);
+        first.scriptLoadStep(3).sendEffect(A, "later", 3000).sendEffect(B, "later", 3010);
+        run.loseTask(
+                FIRST_TASK, record -> History.getTimeMs(record) <= (record.id().agent() == 0 ? ownEndMs : otherEndMs));
+
+        assertThat(run.judgeRun().outcome()).isEqualTo(expected == Outcome.FAIL ? expected : Outcome.RUNNER_BLOCKED);
+        assertVerdictWithSecondTask(expected, expectedUndecidedCount);
+    }
+
+    /** The lease is 2 s. */
+    @ParameterizedTest
+    @CsvSource({"true, INCONCLUSIVE, PASS, 1", "false, BLOCKED, RUNNER_BLOCKED, 0"})
+    void shouldRepeatTheTaskOnlyAfterAPauseThatEndedTheLease(
+            boolean isPaused, ItemResult expectedResult, Outcome expected, int expectedUndecidedCount) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        first.scriptLoadStep().sendEffect(A, "first", 100).stallAgent(110, 4200).sendEffect(B, "second", 4300);
+        if (isPaused) {
+            first.removeEvents(
+                    ClockMarker.class,
+                    marker -> marker.agentNs() > History.readClockNs(0, 0)
+                            && marker.agentNs() < History.readClockNs(0, 4200));
+        }
+
+        assertThat(evaluateFirst()).isEqualTo(expectedResult);
+        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+        assertVerdictWithSecondTask(expected, expectedUndecidedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, INCONCLUSIVE, RUNNER_BLOCKED", "false, SETTLED, BLOCKED"})
+    void shouldRepeatATaskThatBlocksOnlyIfTheHarnessStalled(
+            boolean hasStall, ItemResult expectedResult, Outcome expected) {
+        startRun(Guarantee.EXACTLY_ONCE);
+        first.removeEvents(WorkflowCompleted.class, event -> event.workflow() == 0);
+        // The stall of a lost cell changes nothing.
+        run.addCell().advanceTo(30_000).addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(30_000)));
+        run.loseTask(2, 40_000);
+        if (hasStall) {
+            first.addEvents(30_000, 0, new AgentStalled(MILLISECONDS.toNanos(30_000)));
+        }
+
+        assertThat(evaluateFirst()).isEqualTo(expectedResult);
+        assertThat(run.judgeRun().outcome()).isEqualTo(expected);
+    }
+
+    /** Agent 0 runs the services, without which no host starts. */
+    @ParameterizedTest
+    @CsvSource({"5000, BLOCKED, BLOCKED", "1000, INCONCLUSIVE, RUNNER_BLOCKED"})
+    void shouldBlameTheEngineForAFailedStartOnlyIfEveryMemberOutlivedIt(
+            long servicesEndMs, ItemResult expectedResult, Outcome expected) {
+        startRun(Guarantee.EXACTLY_ONCE);
+        first.addEvents(2500, 1, new PhaseAbandoned(Phase.HOSTS, "host-4 was not ready"));
+        run.loseTask(
+                FIRST_TASK, record -> History.getTimeMs(record) <= (record.id().agent() == 0 ? servicesEndMs : 2500));
+
+        assertThat(evaluateFirst()).isEqualTo(expectedResult);
+        assertThat(run.judgeTask(FIRST_TASK).hasEngineFailed()).isEqualTo(expected == Outcome.BLOCKED);
+        assertThat(run.judgeRun().outcome()).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldNotPassIfAReplacedTaskMayLackAnAcknowledgedRecord() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        first.removeStream(new StreamId(1, 0, 0));
+        run.loseTask(FIRST_TASK, 1000);
+
+        assertVerdictWithSecondTask(Outcome.RUNNER_BLOCKED, 0);
+    }
+
+    private void startRun(Guarantee guarantee) {
+        run = new TaskScript(guarantee).addPassingCell();
+        first = run.addMain();
+    }
+
+    private ItemResult evaluateFirst() {
+        return run.judgeTask(FIRST_TASK).evaluateItem(WorkIds.MAIN);
+    }
+
+    private Verdict assertVerdictWithSecondTask(Outcome expected, int expectedUndecidedCount) {
+        run.addMain();
+        Verdict verdict = run.judgeRun();
+        assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(expected);
+        assertThat(verdict.coverage().tasks().undecidedFindings()).hasSize(expectedUndecidedCount);
+        return verdict;
+    }
+}

@@ -1,0 +1,202 @@
+package dev.effectcert.verdict;
+
+import static dev.effectcert.verdict.History.A;
+import static dev.effectcert.verdict.History.B;
+import static dev.effectcert.verdict.TaskScript.SINGLE;
+import static dev.effectcert.verdict.TaskScript.startSingle;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.WorkIds;
+import dev.effectcert.evidence.event.CellEvent.CellStopped;
+import dev.effectcert.evidence.event.CellEvent.InCell;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
+import dev.effectcert.evidence.event.RunEvent.LatencySample;
+import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.task.JudgedTask;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Task 1 is a cell that seals. */
+class SealedCellTest {
+    private static final CellStopped STOP = new CellStopped("host 0 was not ready within its startTimeout");
+
+    private TaskScript run = new TaskScript(Guarantee.EFFECTIVELY_ONCE);
+
+    @BeforeEach
+    void addMain() {
+        run.addMain();
+    }
+
+    @Test
+    void shouldGiveTheSameVerdictFromTasksThatWereJudgedEarlier() {
+        startSingle(run.addPassingCell().addCell()).sendEffect(B, "second").endExperiment();
+        List<JudgedTask> judged = List.of(run.judgeTask(0), run.judgeTask(1), run.judgeTask(2));
+
+        Verdict verdict =
+                Judge.combineTasks(run, task -> judged.get(task.getRun().findTaskNumber()));
+
+        assertThat(verdict).isEqualTo(run.judgeRun()).isEqualTo(Verdict.decodeJson(verdict.encodeJson()));
+        assertThat(verdict.outcome()).isEqualTo(Outcome.FAIL);
+        assertThat(List.of(run.evaluateSingle(1), run.evaluateSingle(2)))
+                .containsExactly(ItemResult.SETTLED, ItemResult.VIOLATED);
+    }
+
+    @Test
+    void shouldListASingleFailureOfAProcessAndBlockOnTheSecond() {
+        startSingle(run.addCell()).addEvents(STOP);
+        assertThat(run.evaluateSingle(1)).isEqualTo(ItemResult.PROCESS_FAILED);
+        assertThat(run.judgeRun().outcome()).as("without a repetition").isEqualTo(Outcome.BLOCKED);
+
+        Verdict verdict = run.addPassingCell().judgeRun();
+        assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
+        assertThat(verdict.coverage().tasks().processFailures())
+                .singleElement()
+                .returns(SINGLE.computeId(), Finding::experiment);
+
+        startSingle(run.addCell()).addEvents(STOP);
+        assertThat(run.judgeRun().getResult(Requirement.BOUNDED_REDELIVERY).reason())
+                .isEqualTo(Reason.NEVER_QUIET);
+    }
+
+    @Test
+    void shouldKeepTheViolationOfAStoppedCell() {
+        startSingle(run.addCell()).sendEffect(B, "second").endExperiment().addEvents(STOP);
+
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(Outcome.FAIL);
+    }
+
+    @Test
+    void shouldRepeatTheEarlierExperimentsOfAStoppedCell() {
+        Experiment later = CellScript.createExperiment(ActionKind.CRASH_HOST);
+        startSingle(run.addCell()).endExperiment().startExperiment(later).addEvents(STOP);
+
+        assertThat(run.evaluateSingle(1)).isEqualTo(ItemResult.INCONCLUSIVE);
+        assertThat(run.judgeTask(1).evaluateItem(WorkIds.forExperiment(later))).isEqualTo(ItemResult.PROCESS_FAILED);
+        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.BLOCKED);
+    }
+
+    @Test
+    void shouldRepeatACellWithoutAFullQuietWindow() {
+        startSingle(run.addCell())
+                .endExperiment()
+                .advanceTo(run.getTask(1).getClosingMs() - 1000)
+                .sendEffect(A, "first");
+        run.getTask(1).removeEvents(InCell.class, envelope -> envelope.event() instanceof HostReady);
+        assertThat(run.evaluateSingle(1)).isEqualTo(ItemResult.INCONCLUSIVE);
+        assertThat(run.judgeRun().getResult(Requirement.BOUNDED_REDELIVERY).reason())
+                .isEqualTo(Reason.QUIET_NOT_OBSERVED);
+
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(Outcome.PASS);
+    }
+
+    @Test
+    void shouldBlameTheEngineIfOnlyOneCellOverrunsItsDrainDeadline() {
+        startSingle(run.addCell())
+                .endExperiment()
+                .advanceTime(History.QUIET_MS + 16_000)
+                .submitWorkflow()
+                .sendEffect(A, "first")
+                .completeWorkflow();
+        run.getTask(1).addEvents(History.QUIET_MS + 17_000, 0, new DrainDeadlinePassed());
+
+        assertThat(run.addPassingCell()
+                        .judgeRun()
+                        .getResult(Requirement.BOUNDED_REDELIVERY)
+                        .reason())
+                .isEqualTo(Reason.NEVER_QUIET);
+    }
+
+    @Test
+    void shouldLeaveTheRetryOfAMissToItsDeployment() {
+        CellScript cell = run.addCell();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cell.startExperiment(SINGLE).sendEffect(A, "first").endExperiment();
+        }
+        assertThat(run.evaluateSingle(1)).isEqualTo(ItemResult.MISSED);
+        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.BLOCKED);
+
+        startSingle(cell)
+                .addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(900)))
+                .endExperiment();
+        assertThat(run.evaluateSingle(1)).isEqualTo(ItemResult.INCONCLUSIVE);
+    }
+
+    @Test
+    void shouldBlockEveryRowIfACellExceedsALimit() {
+        startSingle(run.addCell()).addAgentEvents(new LimitExceeded("memory", "9 GiB"));
+        run.loseTask(1, 5000);
+
+        assertThat(run.judgeTask(1).hasEngineFailed()).isTrue();
+        assertThat(run.judgeRun())
+                .returns(Outcome.BLOCKED, Verdict::outcome)
+                .returns(
+                        Reason.LIMIT_EXCEEDED,
+                        verdict -> verdict.getResult(Requirement.SINGLE_EFFECT).reason());
+    }
+
+    /** The lease is 2 s. An agent that recorded anything during its stall may have forwarded a renewal too. */
+    @ParameterizedTest
+    @CsvSource({"4100, false, PASS", "4100, true, RUNNER_BLOCKED", "1900, false, RUNNER_BLOCKED"})
+    void shouldOnlyListARepeatAfterAPauseOfItsAgentThatEndedTheLease(
+            long stallMs, boolean hasRecords, Outcome expected) {
+        CellScript cell = startSingle(addCellWithoutMarkers());
+        for (int part = 0; part < 4; part++) {
+            cell.advanceTime(stallMs / 4);
+            if (hasRecords) {
+                cell.addAgentEvents(new LatencySample(0, 0, 0, 0));
+            }
+        }
+        cell.addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(stallMs)))
+                .sendEffect(B, "second")
+                .endExperiment();
+
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EXACTLY_ONCE, 1, FAIL", "EFFECTIVELY_ONCE, 2, RUNNER_BLOCKED"})
+    void shouldKeepRepeatsThatAPauseDoesNotPermit(Guarantee guarantee, int repeatCount, Outcome expected) {
+        run = new TaskScript(guarantee);
+        run.addMain();
+        CellScript cell = startSingle(addCellWithoutMarkers())
+                .advanceTime(4100)
+                .addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(4100)));
+        for (int repeat = 0; repeat < repeatCount; repeat++) {
+            cell.sendEffect(B, "repeat" + repeat);
+        }
+        cell.endExperiment();
+
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expected);
+    }
+
+    /** A pause after the attempt's end leaves it landed, so nothing repeats it. */
+    @Test
+    void shouldKeepARepeatAfterAPauseIfItsAttemptCounts() {
+        startSingle(addCellWithoutMarkers())
+                .addEvents(new ExperimentEnded())
+                .advanceTime(4150)
+                .addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(4100)))
+                .sendEffect(B, "second")
+                .completeWorkflow();
+
+        assertThat(run.judgeRun().getResult(Requirement.SINGLE_EFFECT).reason())
+                .isEqualTo(Reason.REPEAT_DURING_LAB_NOISE);
+    }
+
+    private CellScript addCellWithoutMarkers() {
+        CellScript cell = run.addCell();
+        run.getTask(1).removeEvents(ClockMarker.class, _ -> true);
+        return cell;
+    }
+}

@@ -1,0 +1,82 @@
+package dev.effectcert.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.verdict.FencedEvidence;
+import dev.effectcert.verdict.Judge;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.Status;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Ends the records of simulated histories at random points, and compares what still counts with the judgment of the whole. */
+class LostTaskSimulationTest {
+    private static final int SEED_COUNT = Integer.getInteger("simulation.count", 1500);
+    private static final int CUT_COUNT = 3;
+
+    private record StepReason(int step, Reason reason) {}
+
+    @Test
+    void shouldCountNoFindingThatTheMissingRecordsRefute() {
+        List<String> invented = new ArrayList<>();
+        Map<Reason, Integer> keptCounts = new EnumMap<>(Reason.class);
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+            Simulation simulation = Simulation.runSimulation(seed);
+            Set<StepReason> whole = listFindings(simulation.evidence);
+            SplittableRandom random = new SplittableRandom(seed);
+            for (int cut = 0; cut < CUT_COUNT; cut++) {
+                for (StepReason finding : listFindings(cutEvidence(simulation, random))) {
+                    keptCounts.merge(finding.reason(), 1, Integer::sum);
+                    // A later execution can add a worse finding to the step.
+                    if (whole.stream()
+                            .noneMatch(other -> other.step() == finding.step()
+                                    && other.reason().compareTo(finding.reason()) <= 0)) {
+                        invented.add("seed %s: %s".formatted(seed, finding));
+                    }
+                }
+            }
+        }
+        System.out.println("Findings that count in a lost task: " + keptCounts);
+
+        assertThat(invented).isEmpty();
+        assertThat(keptCounts).containsKeys(Reason.REPEATED_EFFECT, Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    /** Each agent ends at a record of its own, and may lack some of its last records. */
+    private static EvidenceSource cutEvidence(Simulation simulation, SplittableRandom random) {
+        Map<Integer, Long> recordCounts = simulation.context.log().getEntries().stream()
+                .collect(Collectors.groupingBy(entry -> entry.record().id().agent(), Collectors.counting()));
+        long[] ends = IntStream.range(0, recordCounts.size())
+                .mapToLong(agent -> random.nextLong(recordCounts.get(agent)))
+                .toArray();
+        int gapLength = random.nextInt(4);
+        return new FencedEvidence(simulation.evidence, record -> {
+            long end = ends[record.id().agent()];
+            return record.id().sequence() < end - gapLength || record.id().sequence() == end;
+        });
+    }
+
+    private static Set<StepReason> listFindings(EvidenceSource evidence) {
+        Set<StepReason> findings = new HashSet<>();
+        Judge.judgeEvidence(evidence, (_, finding) -> {
+            if (finding.reason() == Reason.CHECKER_FAILED) {
+                findings.add(new StepReason(-1, finding.reason()));
+            } else if (finding.step() != null
+                    && finding.reason().getStatus() != Status.MET
+                    && finding.reason() != Reason.PLAN_INCOMPLETE
+                    && finding.reason() != Reason.FAULT_LOG_MISMATCH) {
+                findings.add(new StepReason(finding.step(), finding.reason()));
+            }
+        });
+        return findings;
+    }
+}
