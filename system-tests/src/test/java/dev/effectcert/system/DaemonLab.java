@@ -1,13 +1,15 @@
 package dev.effectcert.system;
 
+import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.RunResult;
+import dev.effectcert.coordinator.TaskCoordinator;
+import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
@@ -50,7 +52,9 @@ final class DaemonLab implements AutoCloseable {
     private final RegistryClient registry =
             new RegistryClient(vertx, credentials, addresses.subList(0, 3), OUTAGE_TIMEOUT);
     private final List<CommandProcess> daemons = new ArrayList<>();
+    private final List<Address> agents = new ArrayList<>(addresses.subList(3, 5));
     private final Path directory;
+    private TaskCoordinator coordinator;
 
     DaemonLab(Path directory) throws IOException {
         this(directory, "");
@@ -98,15 +102,12 @@ final class DaemonLab implements AutoCloseable {
         Manifest manifest = Manifests.load(manifestFile);
         RunDescription run =
                 new RunDescription(runId, "test", "sha256:0", 4, manifest, Profiles.load(profile.toString()), 2, 1, 1);
-        // In a run with experiments, the second agent holds only cells.
-        run = run.withCellAgents(run.profile().findExperiments().isPresent() ? 1 : 0);
-        Placement placement =
-                new Placement(StepTokens.generateKey(), List.of(addresses.subList(0, 3)), addresses.subList(3, 5));
+        Placement placement = Placement.createForShards(List.of(addresses.subList(0, 3)));
         return new RunRegistration(run, placement.encodeJson(), Instant.now());
     }
 
-    /** Returns {@code registration} with a relay before the second agent, which is killed instead of getting a request for {@code path}. */
-    RunRegistration killSecondAgentAt(RunRegistration registration, String path) {
+    /** Puts a relay before the second agent, which is killed instead of getting a request that contains {@code text}. */
+    void killSecondAgentAt(String text) {
         NetClient client = vertx.createNetClient();
         Address agent = addresses.getLast();
         NetServer relay = VertxRuntime.awaitResult(vertx.createNetServer()
@@ -117,7 +118,7 @@ final class DaemonLab implements AutoCloseable {
                             .onSuccess(callee -> {
                                 callee.pipeTo(caller);
                                 caller.handler(bytes -> {
-                                            if (bytes.toString().contains(path)) {
+                                            if (bytes.toString().contains(text)) {
                                                 daemons.getLast().getHandle().destroyForcibly();
                                             } else {
                                                 callee.write(bytes);
@@ -127,57 +128,73 @@ final class DaemonLab implements AutoCloseable {
                             });
                 })
                 .listen(0, agent.host()));
-        Placement direct = Placement.decodeJson(registration.coordinatorData());
-        Placement relayed = new Placement(
-                direct.tokenKey(),
-                direct.shards(),
-                List.of(direct.agents().getFirst(), Address.ofLoopback(relay.actualPort())));
-        return new RunRegistration(registration.description(), relayed.encodeJson(), registration.submittedAt());
+        agents.set(1, Address.ofLoopback(relay.actualPort()));
     }
 
-    /** Returns {@code registration} with a relay before the first agent, which forwards no tunnel during a partition. */
-    RunRegistration relayFirstAgent(RunRegistration registration, TunnelPartition partition) {
-        Placement direct = Placement.decodeJson(registration.coordinatorData());
-        Address relay = partition.startRelay(vertx, direct.agents().getFirst());
-        Placement relayed = new Placement(
-                direct.tokenKey(),
-                direct.shards(),
-                List.of(relay, direct.agents().getLast()));
-        return new RunRegistration(registration.description(), relayed.encodeJson(), registration.submittedAt());
+    /** Puts a relay before the first agent, which forwards no tunnel during a partition. */
+    void relayFirstAgent(TunnelPartition partition) {
+        agents.set(0, partition.startRelay(vertx, agents.getFirst()));
     }
 
     /** Acquires the next epoch, and returns its execution of {@code registration}. */
     RunExecution takeOverRun(RunRegistration registration, Path outputDirectory, Consumer<RunProgress> listener) {
-        return new RunExecution(
-                acquireContext(),
+        return createExecution(
+                acquireCoordinator(),
                 registration,
-                new RunFiles.Local("reference", ENGINE_DIRECTORY, outputDirectory),
+                createFiles("reference", ENGINE_DIRECTORY, outputDirectory),
                 listener);
+    }
+
+    RunExecution createExecution(
+            TaskCoordinator tasks, RunRegistration registration, RunFiles files, Consumer<RunProgress> listener) {
+        return new RunExecution(tasks, registration, files, listener.andThen(_ -> agents.forEach(tasks::addAgent)));
+    }
+
+    RunFiles createFiles(String engine, Path buildDirectory, Path outputDirectory) {
+        return new RunFiles.Local(engine, buildDirectory, outputDirectory, List.of(addresses.subList(0, 3)), agents);
     }
 
     /** Executes the run as a lab's coordinator does that has acquired an epoch and then reaches no member of the registry. */
     RunResult executeWithoutRegistry(RunRegistration registration, Path outputDirectory) throws Exception {
-        RunFiles local = new RunFiles.Local("reference", ENGINE_DIRECTORY, outputDirectory);
+        RunFiles local = createFiles("reference", ENGINE_DIRECTORY, outputDirectory);
         RunFiles resumable = (RunFiles) Proxy.newProxyInstance(
                 RunFiles.class.getClassLoader(),
                 new Class<?>[] {RunFiles.class},
-                (_, method, arguments) ->
-                        method.getName().equals("isResumable") ? true : method.invoke(local, arguments));
-        try (PortReservation port = PortReservation.reserve();
-                RegistryClient unreachable = new RegistryClient(
-                        vertx, credentials, List.of(Address.ofLoopback(port.getPort())), Duration.ofSeconds(1));
-                RunExecution execution = new RunExecution(
-                        new CoordinatorContext(
-                                vertx,
-                                credentials,
-                                unreachable,
-                                acquireContext().epoch(),
-                                OUTAGE_TIMEOUT,
-                                SigningKey.generate()),
-                        registration,
-                        resumable,
-                        _ -> {})) {
+                (_, method, arguments) -> method.getName().equals("isInLab") ? true : method.invoke(local, arguments));
+        RegistryClient lostRegistry =
+                new RegistryClient(vertx, credentials, addresses.subList(0, 3), Duration.ofSeconds(10));
+        CoordinatorContext context = new CoordinatorContext(
+                vertx, credentials, lostRegistry, acquireContext().epoch(), OUTAGE_TIMEOUT, SigningKey.generate());
+        try (TaskCoordinator tasks = new TaskCoordinator(context, (_, offered) -> offered);
+                RunExecution execution = new RunExecution(tasks, registration, resumable, _ -> {})) {
+            lostRegistry.close();
             return execution.executeRun();
+        }
+    }
+
+    /** Ends the previous coordinator, as a crash would. */
+    TaskCoordinator acquireCoordinator() {
+        closeCoordinator();
+        coordinator = new TaskCoordinator(
+                acquireContext(),
+                (_, offered) -> new AgentCapacity(offered.slotCount(), offered.maxTaskCount(), Integer.MAX_VALUE, 4));
+        agents.forEach(coordinator::addAgent);
+        var _ = coordinator.startLoop();
+        return coordinator;
+    }
+
+    List<TaskRecord> listTasks(RunRegistration run) {
+        return coordinator.getStore().listTasks(run.description().runId());
+    }
+
+    boolean isOnSecondAgent(TaskRecord task) {
+        return task.members().stream()
+                .anyMatch(member -> member.agent().equals(agents.getLast().toString()));
+    }
+
+    private void closeCoordinator() {
+        if (coordinator != null) {
+            coordinator.close();
         }
     }
 
@@ -187,18 +204,18 @@ final class DaemonLab implements AutoCloseable {
     }
 
     /** The execution writes its results to the directory {@code out-RUN_ID}. */
-    RunExecution createExecution(CoordinatorContext context, String runId, Path manifestFile) throws IOException {
-        return createExecution(context, createRegistration(runId, manifestFile, QUICK_PROFILE), manifestFile);
+    RunExecution createExecution(TaskCoordinator tasks, String runId, Path manifestFile) throws IOException {
+        return createExecution(tasks, createRegistration(runId, manifestFile, QUICK_PROFILE), manifestFile);
     }
 
-    RunExecution createExecution(CoordinatorContext context, RunRegistration registration, Path manifestFile)
+    RunExecution createExecution(TaskCoordinator tasks, RunRegistration registration, Path manifestFile)
             throws IOException {
-        RunFiles files = new RunFiles.Local(
+        RunFiles files = createFiles(
                 manifestFile.toString(),
                 manifestFile.getParent(),
                 Files.createDirectory(
                         directory.resolve("out-" + registration.description().runId())));
-        return new RunExecution(context, registration, files, _ -> {});
+        return createExecution(tasks, registration, files, _ -> {});
     }
 
     /** Lists the daemons and their descendants. */
@@ -217,7 +234,7 @@ final class DaemonLab implements AutoCloseable {
         CommandProcess.sendSignal(signal, daemons.getLast().getHandle());
     }
 
-    /** The agent loses its runs. */
+    /** The agent loses its tasks. */
     void restartSecondAgent() {
         daemons.removeLast().close();
         try {
@@ -233,6 +250,7 @@ final class DaemonLab implements AutoCloseable {
 
     @Override
     public void close() {
+        closeCoordinator();
         daemons.forEach(CommandProcess::close);
         VertxRuntime.awaitResult(vertx.close());
         ports.forEach(PortReservation::close);

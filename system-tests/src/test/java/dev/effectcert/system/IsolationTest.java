@@ -3,8 +3,8 @@ package dev.effectcert.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.coordinator.RunExecution;
+import dev.effectcert.coordinator.TaskCoordinator;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.reference.host.ReferenceHost;
 import dev.effectcert.verdict.Finding;
@@ -41,9 +41,9 @@ class IsolationTest {
         Path floodingManifest = createFloodingBuild();
         // On two cores the flood would not reach the default rate.
         try (DaemonLab lab = new DaemonLab(directory, "isolation: {requestsPerSecond: 500}")) {
-            CoordinatorContext context = lab.acquireContext();
-            FutureTask<Verdict> reference = startRun(lab.createExecution(context, "reference", REFERENCE));
-            FutureTask<Verdict> flooding = startRun(lab.createExecution(context, "flooding", floodingManifest));
+            TaskCoordinator coordinator = lab.acquireCoordinator();
+            FutureTask<Verdict> reference = startRun(lab.createExecution(coordinator, "reference", REFERENCE));
+            FutureTask<Verdict> flooding = startRun(lab.createExecution(coordinator, "flooding", floodingManifest));
 
             assertThat(flooding.get().outcome()).as(flooding.get().summary()).isEqualTo(Outcome.BLOCKED);
             assertThat(flooding.get().getResult(Requirement.EVIDENCE_COMPLETE).findings())
@@ -60,14 +60,14 @@ class IsolationTest {
     @Test
     void shouldHideTheLabAndOtherRunsFromABuildAndEndItWithItsAgent() throws Exception {
         try (DaemonLab lab = new DaemonLab(directory)) {
-            CoordinatorContext context = lab.acquireContext();
+            TaskCoordinator coordinator = lab.acquireCoordinator();
             Path otherManifest = createServiceBuild(
                     "other",
                     List.of(
                             "sh",
                             "-c",
                             "echo private | tee $EFFECTCERT_LOG_DIRECTORY/file $EFFECTCERT_DATA_DIRECTORY/file; exec sleep 600"));
-            FutureTask<Verdict> otherRun = startRun(lab.createExecution(context, "other", otherManifest));
+            FutureTask<Verdict> otherRun = startRun(lab.createExecution(coordinator, "other", otherManifest));
             await().dontCatchUncaughtExceptions()
                     .atMost(Duration.ofMinutes(2))
                     .until(() -> Files.exists(directory.resolve("a0/runs/other/data/service-test/file")));
@@ -89,7 +89,7 @@ class IsolationTest {
             processes.forEach(process -> command.add(Long.toString(process.pid())));
             Path manifest = createServiceBuild("probe", command);
             Files.copy(Path.of("src/test/resources/probe.bash"), manifest.resolveSibling("probe.bash"));
-            startRun(lab.createExecution(context, "probe", manifest)).get();
+            startRun(lab.createExecution(coordinator, "probe", manifest)).get();
             otherRun.cancel(true);
 
             Path logs = directory.resolve("out-probe/logs/service-test");
@@ -102,7 +102,7 @@ class IsolationTest {
             assertThat(logs.resolve("environment.txt"))
                     .content()
                     .contains("EFFECTCERT_PORT=")
-                    .doesNotContain(context.credentials().token());
+                    .doesNotContain(coordinator.getContext().credentials().token());
             assertThat(logs).isDirectoryNotContaining("glob:**/link-*");
             // Closing the lab sends SIGKILL to the agent, and asserts that the other run's service exits.
         }
@@ -113,7 +113,7 @@ class IsolationTest {
         Path manifest = createServiceBuild(
                 "logging", List.of("sh", "-c", "head -c 3M /dev/zero >$EFFECTCERT_LOG_DIRECTORY/file; sleep 600"));
         try (DaemonLab lab = new DaemonLab(directory, "isolation: {logMib: 2}")) {
-            Verdict verdict = startRun(lab.createExecution(lab.acquireContext(), "logging", manifest))
+            Verdict verdict = startRun(lab.createExecution(lab.acquireCoordinator(), "logging", manifest))
                     .get();
 
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.BLOCKED);
@@ -147,9 +147,9 @@ class IsolationTest {
     void shouldBlameTheLabIfASandboxCannotSetItsLimits() throws Exception {
         Path manifest = createServiceBuild("exiting", List.of("false"));
         try (DaemonLab lab = new DaemonLab(directory, "isolation: {threads: 10000}")) {
-            CoordinatorContext context = lab.acquireContext();
-            Verdict control =
-                    startRun(lab.createExecution(context, "control", manifest)).get();
+            TaskCoordinator coordinator = lab.acquireCoordinator();
+            Verdict control = startRun(lab.createExecution(coordinator, "control", manifest))
+                    .get();
             assertThat(control.outcome()).as(control.summary()).isEqualTo(Outcome.BLOCKED);
             for (ProcessHandle process : lab.listProcesses()) {
                 new ProcessBuilder("prlimit", "--nproc=19999", "--pid=" + process.pid())
@@ -157,8 +157,8 @@ class IsolationTest {
                         .waitFor();
             }
 
-            Verdict verdict =
-                    startRun(lab.createExecution(context, "limited", manifest)).get();
+            Verdict verdict = startRun(lab.createExecution(coordinator, "limited", manifest))
+                    .get();
 
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.RUNNER_BLOCKED);
             assertThat(verdict.getResult(Requirement.EVIDENCE_COMPLETE).findings())
@@ -171,7 +171,7 @@ class IsolationTest {
     void shouldPassAnEngineOnPostgresInTheSandbox() throws Exception {
         try (DaemonLab lab = new DaemonLab(directory)) {
             Verdict verdict = startRun(lab.createExecution(
-                            lab.acquireContext(), "postgres", ENGINES.resolve("db-scheduler/engine.yaml")))
+                            lab.acquireCoordinator(), "postgres", ENGINES.resolve("db-scheduler/engine.yaml")))
                     .get();
 
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);

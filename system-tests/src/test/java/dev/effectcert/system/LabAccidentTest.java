@@ -53,7 +53,8 @@ class LabAccidentTest {
                 """.formatted(marker));
         TunnelPartition partition = new TunnelPartition();
         try (DaemonLab lab = new DaemonLab(directory, NO_SANDBOX)) {
-            RunRegistration run = lab.relayFirstAgent(lab.createRegistration("run-1", manifest, PROFILE), partition);
+            lab.relayFirstAgent(partition);
+            RunRegistration run = lab.createRegistration("run-1", manifest, PROFILE);
 
             RunResult result = executeRun(lab, run, manifest, progress -> {
                 if (Files.exists(marker)) {
@@ -153,9 +154,9 @@ class LabAccidentTest {
 
     private RunExecution createExecution(
             DaemonLab lab, RunRegistration run, Path manifest, Consumer<RunProgress> listener) throws IOException {
-        RunFiles files = new RunFiles.Local(
+        RunFiles files = lab.createFiles(
                 manifest.toString(), manifest.getParent(), Files.createDirectories(directory.resolve("out")));
-        return new RunExecution(lab.acquireContext(), run, files, listener);
+        return lab.createExecution(lab.acquireCoordinator(), run, files, listener);
     }
 
     /** Returns the manifest of a copy of the Python example, whose hosts first execute {@code prologue}. */

@@ -30,14 +30,9 @@ public final class OutputDirectories {
         try {
             FileSync.createDirectories(directory);
             requireNoResults(directory);
-            FileChannel marker = FileChannel.open(
-                    directory.resolve(BuildDigest.OUTPUT_MARKER_FILE),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.WRITE);
+            FileChannel marker = lockMarker(directory);
             try {
-                if (marker.tryLock() == null) {
-                    throw new InvalidInputException("--output: " + directory + " is in use by another command");
-                }
+
                 // The previous holder of the lock may have written its results meanwhile.
                 requireNoResults(directory);
                 ScratchDirectory.deleteIfExists(directory.resolve(LabClient.DOWNLOAD_DIRECTORY));
@@ -48,6 +43,21 @@ public final class OutputDirectories {
             }
         } catch (FileAlreadyExistsException e) {
             throw new InvalidInputException("--output: " + directory + " exists and is not an empty directory", e);
+        }
+    }
+
+    /** Refuses another caller until the result is closed, whatever {@code directory} holds. */
+    public static FileChannel lockMarker(Path directory) throws IOException {
+        FileChannel marker = FileChannel.open(
+                directory.resolve(BuildDigest.OUTPUT_MARKER_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (marker.tryLock() == null) {
+                throw new InvalidInputException("--output: " + directory + " is in use by another command");
+            }
+            return marker;
+        } catch (IOException | RuntimeException e) {
+            marker.close();
+            throw e;
         }
     }
 

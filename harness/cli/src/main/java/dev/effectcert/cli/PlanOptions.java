@@ -44,6 +44,10 @@ public final class PlanOptions {
         return seed;
     }
 
+    public void setSeed(long seed) {
+        this.seed = seed;
+    }
+
     public Plan createPlan() throws IOException {
         return profileOption.createPlan(seed, Manifests.load(EngineLocator.locateManifest(engine)));
     }

@@ -2,22 +2,22 @@ package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.IncompleteLogsException;
 import dev.effectcert.protocol.config.Durations;
-import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Copies the logs of a run's agents into {@code directory}, and accounts for those that it cannot get. */
-record LogCollector(AgentGroup agents, Path directory) {
+record LogCollector(List<LogSource> agents, Path directory) {
     static final String MISSING_FILE = "missing-logs.txt";
 
     private static final Logger LOG = LoggerFactory.getLogger(LogCollector.class);
@@ -25,29 +25,48 @@ record LogCollector(AgentGroup agents, Path directory) {
     private static final int MAX_ATTEMPTS = 3;
     private static final int PROBE_BYTES = 4 << 20;
 
+    /** One agent that has logs of the run. */
+    interface LogSource {
+        String getName();
+
+        /** Returns false once the agent counts as lost. */
+        boolean awaitResponse() throws InterruptedException;
+
+        void downloadLogs(Path directory);
+    }
+
+    private record Problem(String message, boolean isTransient) {}
+
     /**
      * Returns one sentence for each agent whose logs are incomplete, and writes them to {@link #MISSING_FILE}.
      *
      * @throws IOException if the local disk refuses writes. The agents still have the logs, so the caller can retry
      */
     List<String> collectLogs() throws IOException, InterruptedException {
-        Map<AgentHandle, String> problems = new ConcurrentHashMap<>();
-        Map<AgentHandle, String> omissions = new ConcurrentHashMap<>();
-        List<AgentHandle> pending = agents.agents();
+        Map<LogSource, Problem> problems = new HashMap<>();
+        List<LogSource> pending = agents;
         for (int attempt = 0; attempt < MAX_ATTEMPTS && !pending.isEmpty(); attempt++) {
-            downloadLogs(pending, problems, omissions);
-            pending = pending.stream().filter(problems::containsKey).toList();
+            List<Future<Optional<Problem>>> downloads =
+                    ParallelCalls.callTargets(pending, TRANSFER_TIMEOUT, this::downloadLogs);
+            for (int index = 0; index < pending.size(); index++) {
+                Problem problem = downloads.get(index).isCancelled()
+                        ? new Problem("the transfer exceeded " + Durations.format(TRANSFER_TIMEOUT), true)
+                        : downloads.get(index).resultNow().orElse(null);
+                problems.compute(pending.get(index), (_, _) -> problem);
+            }
+            pending = pending.stream()
+                    .filter(agent ->
+                            problems.containsKey(agent) && problems.get(agent).isTransient())
+                    .toList();
             if (!pending.isEmpty()) {
                 // A failed write can also be due to a file name that the engine chose, which no retry would fix.
                 Files.delete(Files.write(reservePath("disk-probe"), new byte[PROBE_BYTES]));
             }
-            pending = pending.stream().filter(agent -> !agent.isSilent()).toList();
         }
-        problems.putAll(omissions);
-        List<String> missingLogs = agents.agents().stream()
-                .filter(problems::containsKey)
-                .map(agent ->
-                        "The logs of agent " + agent.getIndex() + " are missing or incomplete: " + problems.get(agent))
+        List<String> missingLogs = agents.stream()
+                .flatMap(agent -> Stream.ofNullable(problems.get(agent))
+                        .map(problem -> "The logs of agent " + agent.getName() + " are missing or incomplete: "
+                                + problem.message()))
                 .toList();
         if (!missingLogs.isEmpty()) {
             missingLogs.forEach(LOG::warn);
@@ -65,37 +84,15 @@ record LogCollector(AgentGroup agents, Path directory) {
         return path;
     }
 
-    /** Only an agent that responds gets the long timeout of a transfer. */
-    private void downloadLogs(
-            List<AgentHandle> pending, Map<AgentHandle, String> problems, Map<AgentHandle, String> omissions)
-            throws InterruptedException {
-        new AgentGroup(pending, agents.timeout()).excludeSilent().probeAgents();
-        List<AgentHandle> responsive = new ArrayList<>();
-        for (AgentHandle agent : pending) {
-            if (agent.isSilent()) {
-                problems.put(agent, "it did not answer within " + Durations.format(agents.timeout()));
-            } else {
-                problems.put(agent, "the transfer exceeded " + Durations.format(TRANSFER_TIMEOUT));
-                responsive.add(agent);
+    private Optional<Problem> downloadLogs(LogSource agent) throws InterruptedException {
+        try {
+            if (!agent.awaitResponse()) {
+                return Optional.of(new Problem("it did not answer", false));
             }
+            agent.downloadLogs(directory);
+            return Optional.empty();
+        } catch (RuntimeException e) {
+            return Optional.of(new Problem(String.valueOf(e.getMessage()), !(e instanceof IncompleteLogsException)));
         }
-        ParallelCalls.callTargets(responsive, TRANSFER_TIMEOUT, agent -> {
-            try {
-                agent.getClient().downloadLogs(directory);
-                problems.remove(agent);
-            } catch (IncompleteLogsException e) {
-                problems.remove(agent);
-                omissions.put(agent, String.valueOf(e.getMessage()));
-            } catch (RuntimeException e) {
-                if (e instanceof HttpStatusException refusal && refusal.getStatus() == 404) {
-                    problems.put(
-                            agent,
-                            "it no longer has them; an agent of version 0.2.0 deletes its logs on SIGTERM, and a replaced disk has none");
-                } else if (!(e instanceof CancellationException)) {
-                    problems.put(agent, String.valueOf(e.getMessage()));
-                }
-            }
-            return agent;
-        });
     }
 }

@@ -1,18 +1,22 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.agent.api.Assignment;
-import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.transport.Address;
-import java.time.Duration;
 import java.util.List;
 
 /**
- * Where a run executes, and its secret. It is stored with the run's registration, so any coordinator can resume it.
+ * Where a run's evidence goes, and its secret. It is stored with the run's registration, so any coordinator can resume it.
  *
  * @param shards the replicas of each witness shard
+ * @param agents those that hold the logs of a run from before version 0.5.0. The tasks of a later one name their agents
  */
 public record Placement(String tokenKey, List<List<Address>> shards, List<Address> agents) {
     private static final DocumentFormat<Placement> FORMAT = new DocumentFormat<>(Placement.class, 1);
+
+    /** Draws a new secret. */
+    public static Placement createForShards(List<List<Address>> shards) {
+        return new Placement(StepTokens.generateKey(), shards, List.of());
+    }
 
     public static Placement decodeJson(String json) {
         return FORMAT.decodeValue(json);
@@ -22,13 +26,8 @@ public record Placement(String tokenKey, List<List<Address>> shards, List<Addres
         return FORMAT.encodeValue(this);
     }
 
-    Assignment createAssignment(
-            RunDescription run, String scheduleDigest, int agentIndex, String buildDirectory, Duration outageTimeout) {
-        return new Assignment(run, scheduleDigest, agentIndex, buildDirectory, tokenKey, shards, agents, outageTimeout);
-    }
-
     @Override
     public String toString() {
-        return "Placement[shards=" + shards + ", agents=" + agents + "]";
+        return "Placement[shards=" + shards + "]";
     }
 }

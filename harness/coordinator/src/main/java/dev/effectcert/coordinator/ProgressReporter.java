@@ -1,48 +1,70 @@
 package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.TaskStatus;
+import dev.effectcert.coordinator.task.ItemCounts;
+import dev.effectcert.coordinator.task.ScheduledRun;
+import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Sums the agents' counts for a listener. Confined to the run's thread. */
+/** Sums up a run's tasks for a listener. Confined to the run's thread. */
 final class ProgressReporter {
-    interface EvidenceFollower {
-        /** Called after each poll of the agents. Returns a violation that the evidence so far shows. */
-        Optional<Finding> followEvidence(Phase phase, long effectCount, Duration quietAccrued);
-    }
-
+    private final Plan plan;
     private final Consumer<RunProgress> listener;
-    private final EvidenceFollower follower;
     private final RemainingTimeEstimator estimator;
+    private Progress.Counts mainCounts = RunProgress.STARTING.counts();
     private Progress.Counts totals = RunProgress.STARTING.counts();
     private @Nullable Finding violation;
     private boolean isPublished;
 
-    ProgressReporter(Plan plan, Consumer<RunProgress> listener, EvidenceFollower follower) {
-        this.follower = follower;
-        estimator = new RemainingTimeEstimator(plan.getStepCount(), plan.getTotalQuiet());
+    ProgressReporter(Plan plan, Consumer<RunProgress> listener) {
+        this.plan = plan;
         this.listener = listener;
+        estimator = new RemainingTimeEstimator(plan.getStepCount(), plan.getTotalQuiet());
     }
 
-    void reportPhase(Phase phase, List<Progress> agents, @Nullable Duration quietRemaining) {
-        totals = agents.stream()
-                .map(Progress::counts)
+    void reportTasks(
+            ScheduledRun run,
+            List<TaskRecord> tasks,
+            Function<TaskRecord, List<TaskStatus>> statuses,
+            Optional<Finding> firstViolation) {
+        violation = firstViolation.orElse(null);
+        List<TaskRecord> leased = tasks.stream().filter(TaskRecord::holdsLease).toList();
+        List<TaskStatus> mainStatuses = leased.stream()
+                .filter(TaskRecord::hasMainWork)
+                .flatMap(task -> statuses.apply(task).stream())
+                .toList();
+        mainCounts = mainStatuses.stream()
+                .map(TaskStatus::counts)
                 .reduce(Progress.Counts::addCounts)
-                .orElseThrow();
-        violation = follower.followEvidence(phase, totals.effects(), Progress.computeCommonQuiet(agents))
-                .orElse(null);
+                .orElse(mainCounts);
+        ItemCounts items = ItemCounts.countItems(run, tasks);
+        totals = new Progress.Counts(
+                mainCounts.readyHosts(),
+                mainCounts.effects(),
+                mainCounts.provenRaces(),
+                mainCounts.landedFaults(),
+                mainCounts.completedWorkflows(),
+                items.experiments());
+        Phase phase = selectPhase(run, leased, mainStatuses, items);
+        Duration quietRemaining = phase == Phase.QUIET ? computeRemainingQuiet(leased, statuses) : null;
         Duration remaining = estimator
                 .estimateRemainingTime(phase, totals, System.nanoTime())
                 .orElse(quietRemaining);
-        listener.accept(new RunProgress(selectStage(phase), totals, quietRemaining, remaining, violation, null));
+        listener.accept(new RunProgress(
+                selectStage(run, phase, items, leased), totals, quietRemaining, remaining, violation, null));
     }
 
     /** Has no effect after {@link #reportPublished}. */
@@ -57,11 +79,38 @@ final class ProgressReporter {
         listener.accept(RunProgress.createPublished(totals, outcome));
     }
 
-    /** The healing phase lasts until the experiments have ended. */
-    private String selectStage(Phase phase) {
-        Progress.ExperimentCounts experiments = totals.experiments();
-        return phase == Phase.HEALING && experiments != null && experiments.finished() < experiments.planned()
+    /** Returns the phase of the main work. Once that has ended, the healing phase lasts as long as the cells have work. */
+    private static Phase selectPhase(
+            ScheduledRun run, List<TaskRecord> leased, List<TaskStatus> mainStatuses, ItemCounts items) {
+        if (!items.hasMainWork()) {
+            return items.hasCellWork() ? Phase.HEALING : Phase.QUIET;
+        }
+        int phaseIndex = leased.stream().anyMatch(task -> task.hasMainWork() && task.hasRunningItem())
+                ? mainStatuses.stream().mapToInt(TaskStatus::phaseCount).min().orElse(0)
+                : 0;
+        Phase phase = Phase.SEQUENCE.get(Math.min(phaseIndex, Phase.SEQUENCE.indexOf(Phase.HEALING)));
+        return phase == Phase.LOAD && run.loadPolicy() == ScheduledRun.LoadPolicy.AFTER_CELLS && items.hasCellWork()
+                ? Phase.SCENARIOS
+                : phase;
+    }
+
+    private static String selectStage(ScheduledRun run, Phase phase, ItemCounts items, List<TaskRecord> leased) {
+        if (run.isAborted()) {
+            return "aborting";
+        }
+        if (leased.isEmpty()) {
+            return phase == Phase.QUIET ? "judging" : RunProgress.STARTING.stage();
+        }
+        return phase == Phase.HEALING && !items.hasMainWork()
                 ? "experiments"
                 : Json.MAPPER.convertValue(phase, String.class);
+    }
+
+    private Duration computeRemainingQuiet(List<TaskRecord> leased, Function<TaskRecord, List<TaskStatus>> statuses) {
+        return leased.stream()
+                .flatMap(task -> statuses.apply(task).stream())
+                .filter(status -> status.stage() == TaskStatus.Stage.ACTIVE)
+                .map(status -> plan.getTotalQuiet().minus(status.quietAccrued()))
+                .reduce(Duration.ZERO, BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 }

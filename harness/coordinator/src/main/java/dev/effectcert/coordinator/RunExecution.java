@@ -1,14 +1,11 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.agent.api.AgentClient;
-import dev.effectcert.agent.api.HttpAgentClient;
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.coordinator.CrashCounter.Task;
+import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.protocol.Sha256;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.registry.RegistryUnavailableException;
@@ -17,8 +14,6 @@ import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.report.UnjudgedVerdict;
 import dev.effectcert.transport.Address;
-import dev.effectcert.transport.JsonClient;
-import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.witness.WitnessClient;
@@ -27,18 +22,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state machine of one run: register, assign, drive the phases, seal, judge, publish, release.
+ * The state machine of one run: register, run its tasks, judge, publish, release.
  *
  * <p>Each step is idempotent and is skipped when the registry holds its result, so an execution under a new epoch
  * resumes a run at any point. Confined to the thread that calls {@link #executeRun}, except for {@link #cancelRun}.
@@ -57,54 +53,44 @@ public final class RunExecution implements AutoCloseable {
     private final Plan plan;
     private final RunFiles files;
     private final Path outputDirectory;
-    private final JsonClient agentConnections;
-    private final AgentGroup agents;
-    private final EvidenceExporter exporter;
+    private final TaskCoordinator coordinator;
+    private final Placement placement;
+    private final RunJudge judge;
     private final ProgressReporter reporter;
-    private final PhaseDriver driver;
-    private final RunSealer sealer;
+    private final RunTasks tasks;
 
     /** The {@code coordinatorData} of {@code registration} is an encoded {@link Placement}. */
     public RunExecution(
-            CoordinatorContext context, RunRegistration registration, RunFiles files, Consumer<RunProgress> listener) {
-        this.context = context;
+            TaskCoordinator coordinator, RunRegistration registration, RunFiles files, Consumer<RunProgress> listener) {
+        this.coordinator = coordinator;
+        context = coordinator.getContext();
         this.registration = registration;
         this.files = files;
         outputDirectory = files.outputDirectory();
         registry = context.registry();
         run = registration.description();
         plan = files.getPlan(run);
-        byte[] scheduleJson = plan.encodeSchedule();
 
         Placement registered = Placement.decodeJson(registration.coordinatorData());
-        Placement placement =
-                new Placement(registered.tokenKey(), files.resolveShards(registered.shards()), registered.agents());
-        agentConnections = new JsonClient(context.vertx(), context.credentials());
-        List<AgentHandle> handles = new ArrayList<>();
-        for (Address address : placement.agents()) {
-            AgentClient client = new HttpAgentClient(agentConnections, address, run.runId(), context.epoch());
-            handles.add(new AgentHandle(handles.size(), client, context.epoch()));
-        }
-        agents = new AgentGroup(handles, context.outageTimeout());
+        placement = new Placement(registered.tokenKey(), files.resolveShards(registered.shards()), registered.agents());
+
         List<Address> witnesses =
                 placement.shards().stream().flatMap(List::stream).toList();
         WitnessClient witness =
                 new WitnessClient(context.vertx(), context.credentials(), new WitnessTopology(witnesses));
-        exporter = new EvidenceExporter(witness, run, scheduleJson, outputDirectory);
-        reporter = new ProgressReporter(plan, listener, exporter::followEvidence);
-        sealer = new RunSealer(
-                context, run, Sha256.digestBytes(scheduleJson), placement, files, agents, witness, reporter);
-        driver = new PhaseDriver(plan, new CellAgents(agents, run::isCellAgent, sealer::fenceStreams), reporter);
+        judge = new RunJudge(witness, run, plan, outputDirectory, context.outageTimeout());
+        reporter = new ProgressReporter(plan, listener);
+        tasks = new RunTasks(coordinator, registration, plan, files, judge, reporter);
     }
 
     /** Skips the remaining work. The evidence is still sealed and judged, and gives {@code fail} or {@code runner_blocked}. */
     public void cancelRun() {
-        driver.cancelRun();
+        tasks.cancelRun();
     }
 
     /** Makes the agents start no further work. The quiet window still follows, and the verdict is never a pass. Thread-safe. */
     public void skipRemainingWork() {
-        driver.skipRemainingWork();
+        tasks.skipRemainingWork();
     }
 
     /**
@@ -129,28 +115,16 @@ public final class RunExecution implements AutoCloseable {
 
     @Override
     public void close() {
-        exporter.close();
-        agentConnections.close();
+        judge.close();
     }
 
     /** Returns the evidence of the published verdict. */
     private Bundle publishVerdict() throws IOException, InterruptedException {
-        boolean isResumed = Checkpoint.loadFrom(registry, run.runId()).isPresent();
-        if (!isResumed) {
-            // A successor skips it, because it may be what ended the predecessor.
-            exporter.enableWarmUp();
+        boolean isResumed = tasks.hasStarted();
+        if (!tasks.hasEnded()) {
+            runTasks();
         }
-        Optional<List<StreamSeal>> storedSeals = registry.getSeals(run.runId());
-        if (storedSeals.isEmpty() && createCounter(Task.PROVISIONAL_JUDGMENT).beginAttempt()) {
-            // It holds its records until the seal, so every takeover before that counts against it.
-            exporter.enableProvisionalJudge();
-        }
-        List<StreamSeal> seals = storedSeals.isPresent() ? storedSeals.get() : sealer.sealEvidence(driver);
         PublicationTimer timer = new PublicationTimer(isResumed);
-        if (storedSeals.isEmpty()) {
-            registry.storeSeals(context.epoch(), run.runId(), seals);
-        }
-        timer.finishStep("storeSeals");
 
         reporter.reportStage("judging");
         Bundle evidence = exportEvidence();
@@ -161,7 +135,7 @@ public final class RunExecution implements AutoCloseable {
         reporter.reportStage("publishing");
         files.saveEvidence(evidence);
         timer.finishStep("archive");
-        if (files.isCancelled() || driver.isCancelled()) {
+        if (tasks.isCancelled()) {
             verdict = UnjudgedVerdict.applyCancellation(verdict);
         }
         registry.publishVerdict(
@@ -173,13 +147,26 @@ public final class RunExecution implements AutoCloseable {
         return evidence;
     }
 
+    private void runTasks() throws IOException, InterruptedException {
+        // It holds its records until the seal, so every takeover before that counts against it.
+        if (!createCounter(Task.PROVISIONAL_JUDGMENT).beginAttempt()) {
+            judge.disableProvisionalJudge();
+        }
+        String scheduleDigest = plan.computeScheduleDigest();
+        Function<String, RunAssignment> assignments = buildDirectory -> new RunAssignment(
+                run, scheduleDigest, buildDirectory, placement.tokenKey(), placement.shards(), context.outageTimeout());
+        try (TaskCalls calls = new TaskCalls(coordinator, run, files, judge, assignments)) {
+            tasks.runTasks(calls);
+        }
+    }
+
     private Verdict judgeEvidence(Bundle evidence) throws InterruptedException {
         if (!evidence.hasCurrentFormat()) {
             return UnjudgedVerdict.createAbandoned(evidence);
         }
         return runLimited(Task.JUDGMENT, () -> {
                     reporter.reportStage("judging");
-                    return Judge.judgeEvidence(new HeapLimitedEvidence(evidence));
+                    return judge.judgeRun(evidence);
                 })
                 .orElseGet(() -> UnjudgedVerdict.createAbandoned(evidence));
     }
@@ -201,7 +188,7 @@ public final class RunExecution implements AutoCloseable {
         try {
             return SharedJudge.INSTANCE.runJudgment(() -> createCounter(task).runAttempt(work), JUDGMENT_TIMEOUT);
         } catch (InterruptedException e) {
-            if (files.isResumable()) {
+            if (files.isInLab()) {
                 createCounter(task).resetCount();
             }
             throw e;
@@ -210,7 +197,7 @@ public final class RunExecution implements AutoCloseable {
             return Optional.empty();
         } catch (IllegalStateException e) {
             // A lab tries again, since other runs may have filled the heap.
-            if (files.isResumable() || !(e.getCause() instanceof HeapLimitedEvidence.HeapLimitError cause)) {
+            if (files.isInLab() || !(e.getCause() instanceof HeapLimitedEvidence.HeapLimitError cause)) {
                 throw e;
             }
             LOG.warn("Run {} is not judged: {}", run.runId(), cause.getMessage());
@@ -228,10 +215,8 @@ public final class RunExecution implements AutoCloseable {
         return saved.isPresent() ? saved.get() : exportEvidence();
     }
 
-    private Bundle exportEvidence() throws IOException, InterruptedException {
-        List<StreamSeal> seals = registry.getSeals(run.runId()).orElseThrow();
-        sealer.fenceUnsealedStreams(seals);
-        return exporter.exportEvidence(seals, context.outageTimeout());
+    private Bundle exportEvidence() throws IOException {
+        return judge.exportEvidence(coordinator.getStore().listTasks(run.runId()));
     }
 
     /**
@@ -245,9 +230,10 @@ public final class RunExecution implements AutoCloseable {
         files.recordPublication(verdict);
         reporter.reportPublished(verdict.outcome());
         Bundle evidence = judgedEvidence != null ? judgedEvidence : restoreEvidence();
-        String abortCause = Checkpoint.loadFrom(registry, run.runId())
-                .map(Checkpoint::abortCause)
-                .map(Progress.Failure::message)
+        String abortCause = coordinator
+                .getStore()
+                .findRun(run.runId())
+                .map(ScheduledRun::abortCause)
                 // A pass proves that the agents had sealed their evidence before the failure.
                 .filter(_ -> verdict.outcome() != Outcome.PASS)
                 .orElse(null);
@@ -258,14 +244,17 @@ public final class RunExecution implements AutoCloseable {
         List<String> missingLogs = earlyMissingLogs != null ? earlyMissingLogs : collectLogs();
         RunResult result = new RunResult(verdict, true, abortCause);
         files.saveResults(result, missingLogs);
-        agents.excludeSilent().sendToAvailable(agent -> agent.getClient().releaseRun());
+        var _ = ParallelCalls.callTargets(
+                listAgents().stream().filter(agent -> !agent.isSilent()).toList(),
+                context.outageTimeout(),
+                RunAgent::releaseRun);
         return result;
     }
 
     private RunResult reportUnpublished(String cause) throws IOException, InterruptedException {
         Verdict verdict = UnpublishedVerdict.writeVerdict(
                 outputDirectory, run, plan, registration.submittedAt(), cause, files.getCommands());
-        if (!files.isResumable()) {
+        if (!files.isInLab()) {
             // An agent kills a sandboxed engine before it serves the logs.
             collectLogs();
         }
@@ -273,7 +262,20 @@ public final class RunExecution implements AutoCloseable {
     }
 
     private List<String> collectLogs() throws IOException, InterruptedException {
-        return new LogCollector(agents, outputDirectory.resolve(LOG_DIRECTORY)).collectLogs();
+        return new LogCollector(List.copyOf(listAgents()), outputDirectory.resolve(LOG_DIRECTORY)).collectLogs();
+    }
+
+    private List<RunAgent> listAgents() {
+        Stream<Address> members = coordinator.getStore().listTasks(run.runId()).stream()
+                .flatMap(task -> task.members().stream())
+                .map(member -> Address.parse(member.agent()));
+        return files
+                .resolveAgents(Stream.concat(placement.agents().stream(), members)
+                        .distinct()
+                        .toList())
+                .stream()
+                .map(address -> new RunAgent(coordinator, address, run.runId()))
+                .toList();
     }
 
     static Verdict addTotalTime(Verdict verdict, Instant submittedAt) {

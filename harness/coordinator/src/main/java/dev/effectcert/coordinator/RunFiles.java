@@ -25,17 +25,29 @@ public interface RunFiles {
     Optional<String> installBuild(Address agent);
 
     /** Returns today's addresses of the shards that the run was registered with. */
-    default List<List<Address>> resolveShards(List<List<Address>> registeredShards) {
-        return registeredShards;
+    List<List<Address>> resolveShards(List<List<Address>> registeredShards);
+
+    /** Returns today's addresses of the agents that have had the run's tasks. */
+    List<Address> resolveAgents(List<Address> members);
+
+    /** Returns the team with whose other runs this one shares its part of the agents. */
+    String getTeam();
+
+    /** Called before an execution starts any task, once the registry has scheduled the run. */
+    default void recordStart(int executionIndex) throws IOException {}
+
+    /** Counts the calls of {@link #recordStart}, even if the registry has been rolled back since. */
+    default int countStarts() throws IOException {
+        return 0;
     }
 
-    /** Called before the engine starts, once the registry knows that the run is assigned. */
-    default void recordStart() throws IOException {}
-
-    /** Returns whether any execution has called {@link #recordStart}, even if the registry has been rolled back since. */
-    default boolean hasStarted() throws IOException {
+    /** Returns whether another version of the harness registered the run. */
+    default boolean predatesUpgrade() {
         return false;
     }
+
+    /** Called repeatedly with what delays the run's tasks, if anything does. */
+    default void recordProblem(Optional<String> problem) {}
 
     /** Called before publication, because a second export of incomplete evidence may differ from the judged one. */
     void saveEvidence(Bundle evidence) throws IOException, InterruptedException;
@@ -43,8 +55,8 @@ public interface RunFiles {
     /** Returns whether a cancellation has been acknowledged. None is once {@link #saveEvidence} has returned. */
     boolean isCancelled();
 
-    /** Returns whether a successor continues a run that an execution leaves unpublished. */
-    boolean isResumable();
+    /** Returns whether the run waits for nodes that are down, and a successor continues it after a failure. */
+    boolean isInLab();
 
     /** Called with the registry's verdict, which is signed only if this returns. */
     void recordPublication(Verdict verdict) throws IOException, InterruptedException;
@@ -60,10 +72,28 @@ public interface RunFiles {
     void saveResults(RunResult result, List<String> missingLogs) throws IOException, InterruptedException;
 
     /** A run on one machine: the build runs in place, and the output directory is the only copy of the results. */
-    record Local(String engine, Path buildDirectory, Path outputDirectory) implements RunFiles {
+    record Local(
+            String engine, Path buildDirectory, Path outputDirectory, List<List<Address>> shards, List<Address> agents)
+            implements RunFiles {
         @Override
         public RunCommands getCommands() {
             return new RunCommands(engine, outputDirectory);
+        }
+
+        /** A resumed run has the same nodes on other ports. */
+        @Override
+        public List<List<Address>> resolveShards(List<List<Address>> registeredShards) {
+            return shards;
+        }
+
+        @Override
+        public List<Address> resolveAgents(List<Address> members) {
+            return agents;
+        }
+
+        @Override
+        public String getTeam() {
+            return "local";
         }
 
         /** A local run never outlives its harness version. */
@@ -86,7 +116,7 @@ public interface RunFiles {
         }
 
         @Override
-        public boolean isResumable() {
+        public boolean isInLab() {
             return false;
         }
 

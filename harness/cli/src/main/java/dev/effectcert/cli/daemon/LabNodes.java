@@ -17,6 +17,9 @@ public interface LabNodes extends AutoCloseable {
         return List.of();
     }
 
+    /** Starts each agent again that has exited. */
+    default void restartAgents() throws IOException {}
+
     @Override
     void close();
 }

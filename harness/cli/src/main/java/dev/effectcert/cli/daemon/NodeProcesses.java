@@ -91,21 +91,30 @@ public final class NodeProcesses implements LabNodes {
     public void superviseNodes() throws IOException, InterruptedException {
         while (true) {
             Thread.sleep(RESTART_INTERVAL);
-            for (Map.Entry<NodeConfig, ProcessGroup> entry : processes.entrySet()) {
-                if (!entry.getValue().isAlive()) {
-                    System.err.println(
-                            entry.getKey().name() + " exited and is restarted; see " + getLogFile(entry.getKey()));
-                    entry.getValue().close();
-                    entry.setValue(startNode(entry.getKey()));
-                }
-            }
+            restartNodes(lab.config().listNodes());
         }
+    }
+
+    @Override
+    public void restartAgents() throws IOException {
+        restartNodes(lab.config().agents());
     }
 
     /** Kills the coordinators, the agents with their hosts, and then the witness nodes, whose acknowledged data is on disk. */
     @Override
     public void close() {
         processes.reversed().values().forEach(ProcessGroup::close);
+    }
+
+    private void restartNodes(List<? extends NodeConfig> nodes) throws IOException {
+        for (Map.Entry<NodeConfig, ProcessGroup> entry : processes.entrySet()) {
+            if (nodes.contains(entry.getKey()) && !entry.getValue().isAlive()) {
+                System.err.println(
+                        entry.getKey().name() + " exited and is restarted; see " + getLogFile(entry.getKey()));
+                entry.getValue().close();
+                entry.setValue(startNode(entry.getKey()));
+            }
+        }
     }
 
     /** Returns the subcommand and options that run {@code node}. */

@@ -1,34 +1,51 @@
 package dev.effectcert.cli.local;
 
+import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.cli.daemon.NodeProcesses;
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.coordinator.Placement;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunProgress;
+import dev.effectcert.coordinator.TaskCoordinator;
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.report.SigningKey;
+import dev.effectcert.transport.Address;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The only coordinator of a {@link LocalLab}, in this process. Several threads may execute runs on it. */
 public final class LocalCoordinator implements AutoCloseable {
     private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(20);
 
+    record LocalFiles(String engine, Path buildDirectory, Path outputDirectory) {}
+
     private final LabConfig config;
     private final CoordinatorContext context;
+    private final List<Address> agents;
+    private final TaskCoordinator tasks;
 
     private LocalCoordinator(LabConfig config, CoordinatorContext context) {
         this.config = config;
         this.context = context;
+        agents = LabConfig.listAddresses(config.agents());
+        // Preflight has checked that the hosts fit the machine, however they are spread over its agents.
+        tasks = new TaskCoordinator(
+                context,
+                (_, offered) -> new AgentCapacity(
+                        offered.slotCount(), offered.maxTaskCount(), Integer.MAX_VALUE, offered.maxMainTaskCount()));
+        tasks.retainAgents(agents);
+        agents.forEach(tasks::addAgent);
+        var _ = tasks.startLoop();
     }
 
     /** Starts the nodes of {@code lab}, and acquires its epoch. The caller closes {@code lab} after the result. */
@@ -54,16 +71,25 @@ public final class LocalCoordinator implements AutoCloseable {
         }
     }
 
+    /** Resumes {@code run} if the registry has it. */
     RunExecution createExecution(
-            RunDescription run, Instant submittedAt, RunFiles files, Consumer<RunProgress> listener) {
-        Placement placement = new Placement(
-                StepTokens.generateKey(), config.listShardAddresses(), LabConfig.listAddresses(config.agents()));
+            RunDescription run, Instant submittedAt, LocalFiles files, Consumer<RunProgress> listener) {
+        List<List<Address>> shards = config.listShardAddresses();
+        RunRegistration registration = context.registry()
+                .getRun(run.runId())
+                .orElseGet(() -> new RunRegistration(
+                        run, Placement.createForShards(shards).encodeJson(), submittedAt));
         return new RunExecution(
-                context, new RunRegistration(run, placement.encodeJson(), submittedAt), files, listener);
+                tasks,
+                registration,
+                new RunFiles.Local(files.engine(), files.buildDirectory(), files.outputDirectory(), shards, agents),
+                // An agent that was silent for a whole lease joins again.
+                listener.andThen(_ -> agents.forEach(tasks::addAgent)));
     }
 
     @Override
     public void close() {
+        tasks.close();
         context.registry().close();
         VertxRuntime.awaitResult(context.vertx().close());
     }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 
 /** The witness and agent processes of one local run, on free loopback ports. Confined to one thread. */
 public final class LocalLab implements AutoCloseable {
@@ -75,6 +76,10 @@ public final class LocalLab implements AutoCloseable {
 
     public void awaitListening() throws IOException, InterruptedException {
         nodes.awaitListening();
+    }
+
+    void restartAgents() {
+        Uncheck.run(nodes::restartAgents);
     }
 
     @Override

@@ -10,7 +10,6 @@ import dev.effectcert.cli.daemon.LabNodes;
 import dev.effectcert.cli.daemon.NodeProcesses;
 import dev.effectcert.cli.terminal.ProgressPrinter;
 import dev.effectcert.coordinator.RunExecution;
-import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.coordinator.UnpublishedVerdict;
@@ -21,15 +20,19 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.report.SigningKey;
+import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Status;
+import java.io.Closeable;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.commons.io.file.PathUtils;
@@ -42,12 +45,12 @@ public final class LocalRun {
     private final Instant submittedAt = Instant.now();
     private final RunDescription run;
     private final Plan plan;
-    private final RunFiles files;
+    private final LocalCoordinator.LocalFiles files;
     private final LabSize size;
     private final Path outputDirectory;
     private @Nullable RunExecution currentExecution;
 
-    /** Checks the build and the machine, and claims {@code outputDirectory}. It starts no process. */
+    /** Checks the build and the machine, and claims {@code outputDirectory}, which may hold the interrupted run {@code runId}. It starts no process. */
     public LocalRun(String runId, PlanOptions options, Plan plan, LabSize size, Path outputDirectory)
             throws IOException {
         this(runId, options, plan, size, outputDirectory, null);
@@ -66,7 +69,7 @@ public final class LocalRun {
         this.size = size;
         this.outputDirectory = outputDirectory;
         Path manifestFile = EngineLocator.locateManifest(options.getEngine());
-        files = new RunFiles.Local(
+        files = new LocalCoordinator.LocalFiles(
                 options.getEngine(), manifestFile.toAbsolutePath().resolveSibling(""), outputDirectory);
         run = new RunDescription(
                         runId,
@@ -75,17 +78,21 @@ public final class LocalRun {
                         options.getSeed(),
                         plan.getManifest(),
                         plan.getProfile(),
-                        size.agentCount(),
+                        Math.clamp(plan.getGroups().size(), 1, size.agentCount()),
                         size.laneCount(),
                         size.shardCount())
-                .withReplay(replay)
-                .withCellAgents(size.agentCount() - Math.max(1, plan.getGroups().size()));
+                .withReplay(replay);
         if (replay == null) {
             Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
             Preflight.checkClockLibrary(
                     plan.getProfile(), Libfaketime.findLibrary().isPresent());
         }
-        try (var _ = OutputDirectories.claimDirectory(outputDirectory)) {
+        Optional<InterruptedRun> interrupted = InterruptedRun.findIn(outputDirectory)
+                .filter(found -> found.run().runId().equals(runId));
+        interrupted.ifPresent(found -> found.requireSameRun(run, outputDirectory));
+        try (Closeable _ = interrupted.isPresent()
+                ? OutputDirectories.lockMarker(outputDirectory)
+                : OutputDirectories.claimDirectory(outputDirectory)) {
             Files.writeString(outputDirectory.resolve(MANIFEST_PATH_FILE), manifestFile.toAbsolutePath() + "\n");
         }
     }
@@ -123,11 +130,23 @@ public final class LocalRun {
     public RunResult executeRun(
             SigningKey signingKey, Function<LabFile, LabNodes> nodeFactory, Consumer<RunProgress> listener)
             throws IOException, InterruptedException {
+        // Otherwise a second command would take this run for an interrupted one.
+        try (Closeable _ = OutputDirectories.lockMarker(outputDirectory)) {
+            return executeLockedRun(signingKey, nodeFactory, listener);
+        }
+    }
+
+    private RunResult executeLockedRun(
+            SigningKey signingKey, Function<LabFile, LabNodes> nodeFactory, Consumer<RunProgress> listener)
+            throws IOException, InterruptedException {
         Path labDirectory = FileSync.createDirectories(outputDirectory.resolve(OutputDirectories.LAB_DIRECTORY));
-        Path logDirectory = Files.createDirectory(outputDirectory.resolve(RunExecution.LOG_DIRECTORY));
+        new InterruptedRun(run).storeIn(outputDirectory);
+        Path logDirectory = Files.createDirectories(outputDirectory.resolve(RunExecution.LOG_DIRECTORY));
         RunResult result;
-        try (PrintStream log =
-                new PrintStream(logDirectory.resolve("coordinator.log").toFile(), StandardCharsets.UTF_8)) {
+        try (PrintStream log = new PrintStream(
+                new FileOutputStream(logDirectory.resolve("coordinator.log").toFile(), /* append= */ true),
+                /* autoFlush= */ true,
+                StandardCharsets.UTF_8)) {
             try (LocalLab lab = new LocalLab(labDirectory, size, nodeFactory)) {
                 result = coordinateRun(
                         lab,
@@ -142,11 +161,17 @@ public final class LocalRun {
                 String cause = e instanceof EnvironmentException ? String.valueOf(e.getMessage()) : e.toString();
                 result = new RunResult(
                         UnpublishedVerdict.writeVerdict(
-                                outputDirectory, run, plan, submittedAt, cause, files.getCommands()),
+                                outputDirectory,
+                                run,
+                                plan,
+                                submittedAt,
+                                cause,
+                                new RunCommands(files.engine(), outputDirectory)),
                         false,
                         null);
             }
         }
+        InterruptedRun.deleteFrom(outputDirectory);
         // The witness holds the only copy of whatever the bundle lacks.
         if (result.verdict().getResult(Requirement.EVIDENCE_COMPLETE).status() != Status.RUNNER_BLOCKED) {
             PathUtils.deleteDirectory(labDirectory);
@@ -164,7 +189,7 @@ public final class LocalRun {
             throws IOException, InterruptedException {
         listener.accept(RunProgress.STARTING);
         try (LocalCoordinator coordinator = LocalCoordinator.startLab(lab, size.laneCount(), signingKey)) {
-            return coordinateRun(coordinator, listener);
+            return coordinateRun(coordinator, listener.andThen(_ -> lab.restartAgents()));
         }
     }
 

@@ -7,16 +7,20 @@ import dev.effectcert.cli.terminal.RunSummary;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunIds;
 import dev.effectcert.coordinator.RunResult;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.SigningKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "run",
@@ -24,13 +28,18 @@ import picocli.CommandLine.Option;
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {"0:pass", "1:fail", "2:blocked", "3:runner_blocked, or an internal error", "64:usage error"})
 public final class RunCommand implements Callable<Integer> {
+    @Spec
+    @Nullable
+    CommandSpec spec;
+
     @Mixin
     PlanOptions options = new PlanOptions();
 
     @Option(
             names = "--output",
             paramLabel = "DIR",
-            description = "A new or empty directory for the results. Default: runs/RUN_ID.")
+            description =
+                    "A new or empty directory for the results, or that of an interrupted run, which then continues. Default: runs/RUN_ID.")
     @Nullable
     Path requestedDirectory;
 
@@ -66,19 +75,31 @@ public final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Optional<RunDescription> interrupted = requestedDirectory == null
+                ? Optional.empty()
+                : InterruptedRun.findIn(requestedDirectory).map(InterruptedRun::run);
+        if (interrupted.isPresent()
+                && !Objects.requireNonNull(spec).commandLine().getParseResult().hasMatchedOption("--seed")) {
+            options.setSeed(interrupted.get().seed());
+        }
         Plan plan = options.createPlan();
         LabSize size = LabSize.chooseSize(plan, Runtime.getRuntime().availableProcessors(), shardCount, agentCount);
         if (maxCellCount != null) {
             size = size.withMaxCellCount(maxCellCount);
         }
-        String runId = RunIds.generateId();
+        String runId = interrupted.map(RunDescription::runId).orElseGet(RunIds::generateId);
         Path directory =
                 Objects.requireNonNullElse(requestedDirectory, OutputDirectories.DEFAULT_PARENT.resolve(runId));
         SigningKey signingKey =
                 signingKeyFile == null ? SigningKey.generate() : SigningKey.loadOrCreate(signingKeyFile);
         LocalRun run = new LocalRun(runId, options, plan, size, directory);
-        System.err.println(TerminalText.escapeControls("Running engine %s, profile %s, seed %s, output %s"
-                .formatted(plan.getManifest().name(), plan.getProfile().name(), options.getSeed(), directory)));
+        System.err.println(TerminalText.escapeControls("%s engine %s, profile %s, seed %s, output %s"
+                .formatted(
+                        interrupted.isPresent() ? "Resuming" : "Running",
+                        plan.getManifest().name(),
+                        plan.getProfile().name(),
+                        options.getSeed(),
+                        directory)));
         RunResult result;
         try (ProgressPrinter printer = ProgressPrinter.createForStandardError(
                 plan.getProfile().hosts(), plan.getProfile().steps())) {

@@ -3,10 +3,14 @@ package dev.effectcert.coordinator.task;
 import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.api.task.SyncReply;
 import dev.effectcert.agent.api.task.TaskMember;
+import dev.effectcert.protocol.config.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,8 @@ final class AgentTable {
     private final long leaseTimeoutNs;
     private final Map<String, AgentEntry> entries = new TreeMap<>();
 
+    private final Set<String> removedAgents = new HashSet<>();
+
     AgentTable(Duration leaseTimeout) {
         leaseTimeoutNs = leaseTimeout.toNanos();
     }
@@ -57,14 +63,29 @@ final class AgentTable {
         return true;
     }
 
+    void retainAgents(Set<String> agents) {
+        entries.keySet().retainAll(agents);
+    }
+
     void removeSilentAgents(long nowNs) {
+        entries.forEach((agent, entry) -> {
+            if (nowNs - entry.lastContactNs > leaseTimeoutNs) {
+                removedAgents.add(agent);
+            }
+        });
         entries.values().removeIf(entry -> nowNs - entry.lastContactNs > leaseTimeoutNs);
     }
 
-    /** Returns whether {@code member} has been removed or has restarted. */
-    boolean isLost(TaskMember member) {
+    /** Is empty unless {@code member} has been removed or has restarted. */
+    Optional<String> describeLoss(TaskMember member) {
         AgentEntry entry = entries.get(member.agent());
-        return entry == null || (entry.reply != null && entry.reply.incarnation() != member.incarnation());
+        if (entry == null) {
+            return Optional.of("agent %s did not answer within %s"
+                    .formatted(member.agent(), Durations.format(Duration.ofNanos(leaseTimeoutNs))));
+        }
+        return entry.reply != null && entry.reply.incarnation() != member.incarnation()
+                ? Optional.of("agent " + member.agent() + " restarted")
+                : Optional.empty();
     }
 
     /** An agent that fails its tasks is always the emptiest, so without a backoff it would use up every item's attempts. */
@@ -82,14 +103,24 @@ final class AgentTable {
         }
     }
 
+    /** Counts the agents whose first reply is still expected. */
+    int countPendingAgents() {
+        return (int) entries.entrySet().stream()
+                .filter(entry -> entry.getValue().reply == null && !removedAgents.contains(entry.getKey()))
+                .count();
+    }
+
+    /** A backoff leaves an agent out only while another can take its work. */
     List<Machine> listMachines(long nowNs) {
         List<Machine> machines = new ArrayList<>();
+        List<Machine> failedMachines = new ArrayList<>();
         entries.forEach((agent, entry) -> {
             SyncReply reply = entry.reply;
-            if (reply != null && reply.capacity().slotCount() > 0 && nowNs >= entry.backoffEndNs) {
-                machines.add(new Machine(new TaskMember(agent, reply.incarnation()), reply.capacity()));
+            if (reply != null && reply.capacity().slotCount() > 0) {
+                (nowNs >= entry.backoffEndNs ? machines : failedMachines)
+                        .add(new Machine(new TaskMember(agent, reply.incarnation()), reply.capacity()));
             }
         });
-        return machines;
+        return machines.isEmpty() ? failedMachines : machines;
     }
 }

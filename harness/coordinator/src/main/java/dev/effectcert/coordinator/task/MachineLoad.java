@@ -1,35 +1,63 @@
 package dev.effectcert.coordinator.task;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The use of one agent during one pass of the scheduler. */
 final class MachineLoad {
     final AgentTable.Machine machine;
+
     /** The cells that have reported their last item and can take another. */
     final List<TaskRecord> idleCells = new ArrayList<>();
 
-    int taskCount;
+    /** The cells that are idle or run an item. */
+    final Map<String, Integer> openCellCountsByTeam = new HashMap<>();
+
+    /** The runs whose load runs here, or is about to. */
+    final List<ScheduledRun> loadingRuns = new ArrayList<>();
+
+    int cellCount;
     int workingCellCount;
-    /** Whether main work runs here, or waits for the cells here to end their items. */
-    boolean isReserved;
+    int drainingCellCount;
+    int hostCount;
+    int mainTaskCount;
 
     MachineLoad(AgentTable.Machine machine) {
         this.machine = machine;
     }
 
-    int countFreeSlots() {
-        return isReserved ? 0 : Math.max(0, machine.capacity().slotCount() - workingCellCount);
+    int countFreeSlots(ScheduledRun run) {
+        boolean isPaused = loadingRuns.stream().anyMatch(loading -> switch (loading.loadPolicy()) {
+            case AFTER_CELLS -> false;
+            case PAUSES_OWN_CELLS -> loading.runId().equals(run.runId());
+            case EXCLUSIVE -> true;
+        });
+        return isPaused ? 0 : Math.max(0, machine.capacity().slotCount() - workingCellCount);
     }
 
-    boolean hasRoomForTask() {
-        return taskCount < machine.capacity().maxTaskCount();
+    boolean hasRoomForCell() {
+        return cellCount < machine.capacity().maxTaskCount();
     }
 
-    Optional<TaskRecord> findIdleCell(String runId) {
+    boolean hasRoomForMainTask() {
+        return mainTaskCount < machine.capacity().maxMainTaskCount();
+    }
+
+    int countFreeHosts() {
+        return machine.capacity().maxHostCount() - hostCount;
+    }
+
+    int countOpenCells(String team) {
+        return openCellCountsByTeam.getOrDefault(team, 0);
+    }
+
+    Optional<TaskRecord> findIdleCell(String runId, String cellKind) {
         return idleCells.stream()
-                .filter(cell -> cell.id().runId().equals(runId))
+                .filter(cell ->
+                        cell.id().runId().equals(runId) && cell.getCellKind().equals(cellKind))
                 .findFirst();
     }
 }

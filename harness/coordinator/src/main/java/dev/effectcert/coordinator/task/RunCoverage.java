@@ -5,6 +5,7 @@ import dev.effectcert.verdict.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,10 +16,11 @@ import java.util.function.Consumer;
 /**
  * What remains of a run, and its outcome so far. A pure function of the stored records, so every coordinator derives the same.
  *
- * @param queuedItems those that need another attempt, in the order of the plan
+ * @param queuedItems those that need another attempt, by priority and then in the order of the plan
+ * @param awaitsMainWork whether no cell has begun, and the main work has not ended
  * @param outcome final once no item is queued and every task is judged
  */
-record RunCoverage(List<WorkItem> queuedItems, Outcome outcome) {
+record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome outcome) {
     static final int MAX_ATTEMPT_COUNT = 6;
     private static final int MIN_PROCESS_FAILURE_COUNT = 2;
 
@@ -33,14 +35,18 @@ record RunCoverage(List<WorkItem> queuedItems, Outcome outcome) {
         Map<WorkItem, ItemTally> tallies = new LinkedHashMap<>();
         Consumer<WorkItem> planner = item -> tallies.putIfAbsent(item, new ItemTally());
         run.items().forEach(planner);
-        Set<Outcome> outcomes = EnumSet.of(run.isCancelled() ? Outcome.RUNNER_BLOCKED : Outcome.PASS);
+        Set<Outcome> outcomes = EnumSet.of(run.skipsWork() ? Outcome.RUNNER_BLOCKED : Outcome.PASS);
+        boolean awaitsMainWork = run.items().stream().anyMatch(WorkItem::needsMachines);
+        boolean abandonsCells = false;
         for (TaskRecord task : tasks) {
             for (TaskRecord.Attempt attempt : task.attempts()) {
                 // The report that planned the item may not have been stored before a takeover.
                 ItemTally tally = tallies.computeIfAbsent(attempt.item(), _ -> new ItemTally());
                 outcomes.add(addAttempt(tally, attempt, task.hasCompleteSeal()));
+                awaitsMainWork &= attempt.item().needsMachines() && attempt.report() == null;
                 if (attempt.report() != null) {
                     attempt.report().followUps().forEach(planner);
+                    abandonsCells |= attempt.report().abandonsCells();
                 }
             }
         }
@@ -48,13 +54,17 @@ record RunCoverage(List<WorkItem> queuedItems, Outcome outcome) {
         tallies.forEach((item, tally) -> {
             if (!tally.isCovered) {
                 outcomes.add(Outcome.RUNNER_BLOCKED);
-                if (!run.isCancelled() && !tally.isPending && tally.attemptCount < MAX_ATTEMPT_COUNT) {
+                if (!run.skipsWork() && !tally.isPending && tally.attemptCount < MAX_ATTEMPT_COUNT) {
                     queuedItems.add(item);
                 }
             }
         });
+        if (abandonsCells) {
+            queuedItems.removeIf(item -> !item.needsMachines());
+        }
+        queuedItems.sort(Comparator.comparingInt(WorkItem::priority));
         // The constants are in order of precedence.
-        return new RunCoverage(queuedItems, Collections.min(outcomes));
+        return new RunCoverage(queuedItems, awaitsMainWork, Collections.min(outcomes));
     }
 
     /** Returns the best outcome that {@code attempt} allows. A finding counts from any task, but only a sealed one covers. */

@@ -8,25 +8,76 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run as the registry stores it. The cancellation and the outcome share this document, which orders them.
+ * A run as the registry stores it. The abort and the outcome share this document, which orders them.
  *
  * @param items those that need no trace
+ * @param groupSizes the host count of each group of the main work; a group cannot be split between agents
  * @param stallTimeout how long a task's status may stay unchanged, which must exceed the quiet window
- * @param outcome set once, by the publication
+ * @param skipsWork whether the running items end early, and no other begins
+ * @param abortCause why the run's tasks also end without a whole quiet window
+ * @param outcome set once no task is left. It ends the scheduling; only the judge's verdict is published
  */
 public record ScheduledRun(
         String runId,
         String team,
         Instant submittedAt,
         List<WorkItem> items,
+        List<Integer> groupSizes,
+        LoadPolicy loadPolicy,
         Duration stallTimeout,
-        boolean isCancelled,
+        boolean skipsWork,
+        @Nullable String abortCause,
         @Nullable Outcome outcome) {
-    ScheduledRun withCancellation() {
-        return new ScheduledRun(runId, team, submittedAt, items, stallTimeout, true, outcome);
+
+    /** How the load of the main work and the cells keep from disturbing each other. */
+    public enum LoadPolicy {
+        /** The load waits for all of the run's cell items. */
+        AFTER_CELLS,
+        /** During the load, its machines begin no cell item of this run. */
+        PAUSES_OWN_CELLS,
+        /** The load waits for the running items on its machines, which then begin none of any run. */
+        EXCLUSIVE
     }
 
-    ScheduledRun withOutcome(Outcome published) {
-        return new ScheduledRun(runId, team, submittedAt, items, stallTimeout, isCancelled, published);
+    public ScheduledRun(
+            String runId,
+            String team,
+            Instant submittedAt,
+            List<WorkItem> items,
+            List<Integer> groupSizes,
+            LoadPolicy loadPolicy,
+            Duration stallTimeout) {
+        this(runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, false, null, null);
+    }
+
+    public boolean isAborted() {
+        return abortCause != null;
+    }
+
+    public ScheduledRun withSkippedWork() {
+        return new ScheduledRun(
+                runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, true, abortCause, outcome);
+    }
+
+    /** Keeps an earlier cause. */
+    public ScheduledRun withAbort(String cause) {
+        return isAborted()
+                ? this
+                : new ScheduledRun(
+                        runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, true, cause, outcome);
+    }
+
+    ScheduledRun withOutcome(Outcome newOutcome) {
+        return new ScheduledRun(
+                runId,
+                team,
+                submittedAt,
+                items,
+                groupSizes,
+                loadPolicy,
+                stallTimeout,
+                skipsWork,
+                abortCause,
+                newOutcome);
     }
 }

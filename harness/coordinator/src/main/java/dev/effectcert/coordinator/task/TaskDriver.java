@@ -1,14 +1,20 @@
 package dev.effectcert.coordinator.task;
 
+import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.task.TaskOrder;
 import dev.effectcert.agent.api.task.TaskStatus;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
+import dev.effectcert.evidence.Phase;
+import dev.effectcert.protocol.config.Durations;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -19,6 +25,8 @@ import java.util.function.Predicate;
  * its report, the whole deployment was observed for a window after its last activity, and the stored decision commits them all.
  */
 final class TaskDriver {
+    static final int LOAD_INDEX = Phase.SEQUENCE.indexOf(Phase.LOAD);
+
     private final Map<Integer, TaskStatus> statuses = new HashMap<>();
     /** The statuses with which the current round of preparation began, or empty outside a round. */
     private Map<Integer, TaskStatus> quietStatuses = Map.of();
@@ -27,6 +35,7 @@ final class TaskDriver {
 
     private final Map<Integer, Long> progressMarks = new HashMap<>();
     private long lastProgressNs;
+    private boolean isLoadWithheld = true;
 
     TaskDriver(long nowNs) {
         lastProgressNs = nowNs;
@@ -45,13 +54,24 @@ final class TaskDriver {
 
     /** Returns the next record of {@code task}, for the orders that will carry {@code sequence}. */
     TaskRecord advanceTask(TaskRecord task, long sequence, long nowNs, Duration stallTimeout) {
-        if (task.state() == TaskRecord.State.WORKING && !task.hasRunningItem()) {
+        if ((task.state() == TaskRecord.State.WORKING && !task.hasRunningItem())
+                || (task.hasRunningItem() && awaitsLoad(task))) {
             // It waits for the scheduler.
             lastProgressNs = nowNs;
         }
-        if (nowNs - lastProgressNs > stallTimeout.toNanos()
-                || statuses.values().stream().anyMatch(status -> status.stage() == TaskStatus.Stage.FAILED)) {
-            return task.withState(TaskRecord.State.FENCING);
+        // A member's failure makes the others fail, so a cause in the engine comes first.
+        Optional<Progress.Failure> failure = statuses.values().stream()
+                .map(TaskStatus::failure)
+                .filter(Objects::nonNull)
+                .min(Comparator.comparing(Progress.Failure::kind));
+        if (failure.isPresent()) {
+            return task.withFailure(failure.get());
+        }
+        if (nowNs - lastProgressNs > stallTimeout.toNanos()) {
+            return task.withFailure(new Progress.Failure(
+                    Progress.Failure.Kind.HARNESS,
+                    "task %d made no progress within %s"
+                            .formatted(task.id().number(), Durations.format(stallTimeout))));
         }
         return switch (task.state()) {
             case WORKING -> collectReport(task);
@@ -61,13 +81,28 @@ final class TaskDriver {
         };
     }
 
+    /** Is empty until every member has replied. */
+    OptionalInt countFinishedPhases(TaskRecord task) {
+        return statuses.size() < task.members().size()
+                ? OptionalInt.empty()
+                : statuses.values().stream().mapToInt(TaskStatus::phaseCount).min();
+    }
+
+    void setLoadWithheld(boolean isWithheld) {
+        isLoadWithheld = isWithheld;
+    }
+
+    /** Returns whether the task has submitted no workflow yet, or has been quiet for {@code minQuiet}. */
+    boolean hasNothingToProve(TaskRecord task, Duration minQuiet) {
+        return (task.hasMainWork()
+                        && task.hasRunningItem()
+                        && areAll(task, status -> status.phaseCount() < Phase.SEQUENCE.indexOf(Phase.CONTROLS)))
+                || (task.state() == TaskRecord.State.DRAINING
+                        && areAll(task, status -> status.quietAccrued().compareTo(minQuiet) >= 0));
+    }
+
     TaskOrder createOrder(TaskRecord task, int memberIndex, boolean skipsWork) {
-        int finishedPhaseCount = statuses.size() < task.members().size()
-                ? 0
-                : statuses.values().stream()
-                        .mapToInt(TaskStatus::phaseCount)
-                        .min()
-                        .orElseThrow();
+        int phaseLimit = countFinishedPhases(task).orElse(0) + (awaitsLoad(task) ? 0 : 1);
         TaskOrder.Goal goal = switch (task.state()) {
             case WORKING -> TaskOrder.Goal.WORK;
             case DRAINING -> quietStatuses.isEmpty() ? TaskOrder.Goal.DRAIN : TaskOrder.Goal.PREPARE;
@@ -76,7 +111,11 @@ final class TaskDriver {
         };
         List<WorkItem> items =
                 task.attempts().stream().map(TaskRecord.Attempt::item).toList();
-        return new TaskOrder(task.id(), task.members(), memberIndex, items, finishedPhaseCount + 1, skipsWork, goal);
+        return new TaskOrder(task.id(), task.members(), memberIndex, items, phaseLimit, skipsWork, goal);
+    }
+
+    private boolean awaitsLoad(TaskRecord task) {
+        return isLoadWithheld && task.hasMainWork() && countFinishedPhases(task).orElse(0) == LOAD_INDEX;
     }
 
     private TaskRecord collectReport(TaskRecord task) {

@@ -1,5 +1,6 @@
 package dev.effectcert.coordinator.task;
 
+import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.task.SyncReply;
 import dev.effectcert.agent.api.task.SyncRequest;
 import dev.effectcert.agent.api.task.TaskId;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -22,16 +24,18 @@ import java.util.stream.Stream;
  * successor can start from the registry alone. Confined to the thread of its {@link TaskPorts}.
  */
 public final class TaskLoop {
-    public static final Duration STEP_INTERVAL = Duration.ofMillis(250);
+    // A cell waits one to two steps between its items.
+    public static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+
+    private static final int STEPS_PER_IDLE_SYNC = 5;
     // A longer step shows a pause of this process or of the registry, in which no agent was asked anything.
-    private static final long MAX_COUNTED_STEP_NS =
-            STEP_INTERVAL.multipliedBy(3).toNanos();
+    private static final long MAX_COUNTED_STEP_NS = Duration.ofMillis(750).toNanos();
 
     private final long epoch;
     private final TaskPorts ports;
     private final TaskTable table;
     private final AgentTable agents;
-    private final TaskScheduler scheduler;
+    private final Duration leaseTimeout;
     private final Map<TaskId, TaskDriver> drivers = new HashMap<>();
     private final Set<TaskId> tasksWithPendingCall = new HashSet<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -47,7 +51,7 @@ public final class TaskLoop {
         this.ports = ports;
         table = new TaskTable(stored);
         agents = new AgentTable(leaseTimeout);
-        scheduler = new TaskScheduler(table);
+        this.leaseTimeout = leaseTimeout;
         lastStepNs = ports.getNanoTime();
         table.listUnjudgedTasks().forEach(task -> task.members().forEach(member -> addAgent(member.agent())));
     }
@@ -63,19 +67,31 @@ public final class TaskLoop {
         agents.addAgent(agent, activeNs);
     }
 
-    /** Completes once {@code run} is stored. The caller must not submit a run again after its publication. */
-    public CompletableFuture<?> submitRun(ScheduledRun run) {
-        if (table.findRun(run.runId()).isEmpty()) {
-            table.putRun(run);
-        }
-        return nextCommit.copy();
+    /** Ends the leases of all other agents at once, for a caller that knows that their processes have ended. */
+    public void retainAgents(Set<String> remainingAgents) {
+        agents.retainAgents(remainingAgents);
     }
 
-    /** Completes with true once the cancellation is stored, or with false if the run is unknown or has its outcome. */
-    public CompletableFuture<Boolean> cancelRun(String runId) {
+    /**
+     * Lets the run get new tasks, numbered from at least {@code firstTaskNumber}. Until then, a run that a predecessor stored
+     * only keeps its tasks. Has no effect on a run that has ended in this epoch.
+     */
+    public void submitRun(ScheduledRun run, int firstTaskNumber) {
+        table.activateRun(run, firstTaskNumber);
+    }
+
+    /** Completes with true once the change is stored, or with false if the run is unknown or has its outcome. */
+    public CompletableFuture<Boolean> updateRun(String runId, UnaryOperator<ScheduledRun> change) {
         Optional<ScheduledRun> run = table.findRun(runId);
-        run.ifPresent(found -> table.putRun(found.withCancellation()));
+        run.map(change).filter(changed -> !changed.equals(run.get())).ifPresent(table::putRun);
         return nextCommit.thenApply(_ -> run.isPresent());
+    }
+
+    /** Stops the run's tasks without judging them. Completes once no further record of the run will be written. */
+    public CompletableFuture<?> removeRun(String runId) {
+        table.removeRun(runId);
+        drivers.keySet().removeIf(id -> id.runId().equals(runId));
+        return nextCommit.copy();
     }
 
     private void runStep() {
@@ -105,36 +121,63 @@ public final class TaskLoop {
         lastStepNs = nowNs;
         sequence++;
         agents.removeSilentAgents(activeNs);
-        List<TaskId> endedLeases = new ArrayList<>();
+        List<TaskRecord> endedLeases = new ArrayList<>();
         for (TaskRecord task : table.listUnjudgedTasks()) {
             if (task.holdsLease()) {
                 TaskRecord next = advanceTask(task);
                 if (!next.holdsLease()) {
-                    endedLeases.add(task.id());
+                    endedLeases.add(next);
                 } else if (!next.equals(task)) {
                     table.putTask(next);
                 }
             }
         }
-        // A machine is free only once the end of its lease is stored. A successor might otherwise find two leases on
-        // it.
-        scheduler.scheduleItems(agents.listMachines(activeNs));
-        for (TaskId id : endedLeases) {
-            table.putTask(table.getUnjudgedTask(id).withState(TaskRecord.State.FENCING));
-            drivers.remove(id);
+        // A machine is free only once the end of its lease is stored. A successor might otherwise overfill it.
+        TaskScheduler scheduler = new TaskScheduler(
+                table,
+                agents.listMachines(activeNs),
+                agents.countPendingAgents(),
+                task -> getDriver(task).countFinishedPhases(task));
+        scheduler.scheduleItems();
+        for (TaskRecord task : table.listUnjudgedTasks()) {
+            if (task.hasMainWork() && task.hasRunningItem()) {
+                getDriver(task).setLoadWithheld(scheduler.withholdsLoad(task));
+            }
         }
-        table.publishFinishedRuns();
+        endedLeases.forEach(this::endLease);
+        table.endFinishedRuns();
     }
 
     private TaskRecord advanceTask(TaskRecord task) {
-        return task.members().stream().anyMatch(agents::isLost)
+        ScheduledRun run = table.getRun(task.id());
+        TaskDriver driver = getDriver(task);
+        Optional<String> loss = task.members().stream()
+                .flatMap(member -> agents.describeLoss(member).stream())
+                .findFirst();
+        if (loss.isPresent()) {
+            return task.withFailure(new Progress.Failure(Progress.Failure.Kind.HARNESS, loss.get()));
+        }
+        // Any stall is on record after leaseTimeout, and a profile's window must not keep an aborted run on its agents.
+        return run.isAborted() && driver.hasNothingToProve(task, leaseTimeout)
                 ? task.withState(TaskRecord.State.FENCING)
-                : getDriver(task)
-                        .advanceTask(
-                                task,
-                                sequence,
-                                activeNs,
-                                table.getRun(task.id()).stallTimeout());
+                : driver.advanceTask(task, sequence, activeNs, run.stallTimeout());
+    }
+
+    /** A failure that the engine causes, or that repeats in every attempt, would only recur in the run's other tasks. */
+    private void endLease(TaskRecord ended) {
+        Progress.Failure failure = ended.failure();
+        // The scheduler may have changed the record since.
+        TaskRecord current = table.getUnjudgedTask(ended.id());
+        table.putTask(failure == null ? current.withState(TaskRecord.State.FENCING) : current.withFailure(failure));
+        drivers.remove(ended.id());
+        if (failure != null
+                && (failure.kind() != Progress.Failure.Kind.HARNESS
+                        || table.countFailures(
+                                        ended.id().runId(),
+                                        current.attempts().getLast().item())
+                                >= RunCoverage.MAX_ATTEMPT_COUNT)) {
+            table.putRun(table.getRun(ended.id()).withAbort(failure.message()));
+        }
     }
 
     private TaskDriver getDriver(TaskRecord task) {
@@ -146,7 +189,7 @@ public final class TaskLoop {
         Map<String, List<TaskOrder>> ordersByAgent = new HashMap<>();
         for (TaskRecord task : table.listUnjudgedTasks()) {
             if (task.holdsLease()) {
-                boolean skipsWork = table.getRun(task.id()).isCancelled();
+                boolean skipsWork = table.getRun(task.id()).skipsWork();
                 for (int index = 0; index < task.members().size(); index++) {
                     ordersByAgent
                             .computeIfAbsent(task.members().get(index).agent(), _ -> new ArrayList<>())
@@ -156,7 +199,8 @@ public final class TaskLoop {
                 calls.add(() -> closeTask(task));
             }
         }
-        for (String agent : agents.listAgents()) {
+        boolean isIdleStep = table.listRuns().isEmpty() && sequence % STEPS_PER_IDLE_SYNC != 1;
+        for (String agent : isIdleStep ? List.<String>of() : agents.listAgents()) {
             SyncRequest request = new SyncRequest(epoch, sequence, ordersByAgent.getOrDefault(agent, List.of()));
             calls.add(() -> {
                 var _ = ports.syncAgent(agent, request).thenAccept(reply -> acceptReply(agent, reply));
@@ -171,7 +215,8 @@ public final class TaskLoop {
                 ? ports.fenceStreams(task).thenApply(task::withSeals)
                 : ports.judgeTask(task).thenApply(task::withResults);
         // The next step repeats a call that has failed.
-        var _ = next.thenAccept(table::putTask).whenComplete((_, _) -> tasksWithPendingCall.remove(task.id()));
+        var _ = next.thenAccept(closed -> table.findRun(task.id().runId()).ifPresent(_ -> table.putTask(closed)))
+                .whenComplete((_, _) -> tasksWithPendingCall.remove(task.id()));
     }
 
     private void acceptReply(String agent, SyncReply reply) {
@@ -180,7 +225,7 @@ public final class TaskLoop {
         }
         TaskMember member = new TaskMember(agent, reply.incarnation());
         for (TaskStatus status : reply.statuses()) {
-            if (status.stage() == TaskStatus.Stage.FAILED) {
+            if (status.failure() != null && status.failure().kind() == Progress.Failure.Kind.HARNESS) {
                 agents.recordFailure(agent, activeNs);
             } else if (status.stage() == TaskStatus.Stage.SEALED) {
                 agents.recordSeal(agent);

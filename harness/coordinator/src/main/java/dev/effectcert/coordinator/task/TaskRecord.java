@@ -1,5 +1,6 @@
 package dev.effectcert.coordinator.task;
 
+import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
@@ -15,9 +16,20 @@ import org.jspecify.annotations.Nullable;
  * outside the coordinator learns of a change before it is stored.
  *
  * @param seals those of every stream of the task, from {@link State#FENCED} on
+ * @param failure what ended the lease before the seal
  */
 public record TaskRecord(
-        TaskId id, List<TaskMember> members, State state, List<Attempt> attempts, List<StreamSeal> seals) {
+        TaskId id,
+        List<TaskMember> members,
+        State state,
+        List<Attempt> attempts,
+        List<StreamSeal> seals,
+        Progress.@Nullable Failure failure) {
+
+    public TaskRecord(
+            TaskId id, List<TaskMember> members, State state, List<Attempt> attempts, List<StreamSeal> seals) {
+        this(id, members, state, attempts, seals, null);
+    }
     /** A task only moves forward. A revoked one skips to {@link #FENCING}. */
     public enum State {
         WORKING,
@@ -40,20 +52,28 @@ public record TaskRecord(
         return !seals.isEmpty() && seals.stream().allMatch(StreamSeal::closedByWriter);
     }
 
-    boolean holdsLease() {
+    public boolean holdsLease() {
         return state.compareTo(State.FENCING) < 0;
     }
 
-    boolean hasMainWork() {
+    public boolean hasMainWork() {
         return attempts.getFirst().item().needsMachines();
     }
 
-    boolean hasRunningItem() {
+    public boolean hasRunningItem() {
         return state == State.WORKING && attempts.getLast().report() == null;
     }
 
+    String getCellKind() {
+        return attempts.getFirst().item().cellKind();
+    }
+
     TaskRecord withState(State next) {
-        return new TaskRecord(id, members, next, attempts, seals);
+        return new TaskRecord(id, members, next, attempts, seals, failure);
+    }
+
+    TaskRecord withFailure(Progress.Failure cause) {
+        return new TaskRecord(id, members, State.FENCING, attempts, seals, cause);
     }
 
     TaskRecord withItem(WorkItem item) {
@@ -70,7 +90,7 @@ public record TaskRecord(
     }
 
     TaskRecord withSeals(List<StreamSeal> recovered) {
-        return new TaskRecord(id, members, State.FENCED, attempts, List.copyOf(recovered));
+        return new TaskRecord(id, members, State.FENCED, attempts, List.copyOf(recovered), failure);
     }
 
     TaskRecord withResults(List<WorkResult> results) {
@@ -82,6 +102,6 @@ public record TaskRecord(
                 .mapToObj(index -> new Attempt(
                         attempts.get(index).item(), attempts.get(index).report(), results.get(index)))
                 .toList();
-        return new TaskRecord(id, members, State.JUDGED, judged, seals);
+        return new TaskRecord(id, members, State.JUDGED, judged, seals, failure);
     }
 }

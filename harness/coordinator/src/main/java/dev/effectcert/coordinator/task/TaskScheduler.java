@@ -2,7 +2,7 @@ package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
-import java.util.ArrayDeque;
+import dev.effectcert.evidence.Phase;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,207 +13,244 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives queued items to agents. The team that uses the fewest slots goes next, with its oldest run. Main work gets whole
- * machines, which are reserved until their cells have ended their items. A cell takes items until its run has none left or its
- * slot is needed, so that they share one quiet window. Confined to one thread.
+ * Gives queued items to agents. Main work starts in the order of submission, as soon as its hosts fit. Of the cell items, those
+ * of the team that uses the fewest slots go next, with its oldest run. A cell takes items until its run has none left or another
+ * team needs its room, so that they share one quiet window. An instance makes one pass.
  */
 final class TaskScheduler {
-    // Keeps a task's record far below the registry's limit for a document.
+    // Bounds what the loss of one task repeats, and the size of its orders.
     private static final int MAX_ITEMS_PER_TASK = 256;
 
-    private record Reservation(WorkItem item, List<TaskMember> members) {}
-
-    /** The queued items of one run that this pass has not placed. */
-    private record Demand(ScheduledRun run, Queue<WorkItem> items) {}
+    private static final int CONTROLS_INDEX = Phase.SEQUENCE.indexOf(Phase.CONTROLS);
 
     private final TaskTable table;
-    /** By run id. They outlast a pass, since main work would starve if the choice of machines kept changing. */
-    private final Map<String, Reservation> reservations = new TreeMap<>();
-
+    private final int pendingAgentCount;
+    private final Function<TaskRecord, OptionalInt> finishedPhaseCounts;
     private final Map<TaskMember, MachineLoad> loads = new LinkedHashMap<>();
+    private final Map<String, RunDemand> demands = new LinkedHashMap<>();
     private final Map<String, Integer> slotCountsByTeam = new HashMap<>();
-    private final Map<String, Integer> idleCellCountsByRun = new HashMap<>();
-    private final Set<String> workingRunIds = new HashSet<>();
+    private final Set<String> agentsWithRunningCell = new HashSet<>();
 
-    /** The run whose main work is the next to get machines, once other main work frees enough. */
-    private @Nullable String waitingRunId;
+    /** The runs whose main work has shown that the engine starts. */
+    private final Set<String> startedRunIds = new HashSet<>();
 
-    TaskScheduler(TaskTable table) {
+    /** {@code finishedPhaseCounts} is empty for a task until each of its members has replied in this epoch. */
+    TaskScheduler(
+            TaskTable table,
+            List<AgentTable.Machine> machines,
+            int pendingAgentCount,
+            Function<TaskRecord, OptionalInt> finishedPhaseCounts) {
         this.table = table;
-    }
-
-    void scheduleItems(List<AgentTable.Machine> machines) {
-        measureLoads(machines);
-        renewReservations();
-        retryWaitingRun();
-        List<Demand> demands = new ArrayList<>();
-        for (ScheduledRun run : table.listStoredRuns()) {
-            demands.add(new Demand(
-                    run, new ArrayDeque<>(table.getCoverage(run.runId()).queuedItems())));
-        }
-        Comparator<Demand> order = Comparator.comparingInt((Demand demand) ->
-                        slotCountsByTeam.getOrDefault(demand.run().team(), 0))
-                // Otherwise equal teams would take turns, and each item would start a new cell.
-                .thenComparing(
-                        demand -> idleCellCountsByRun.getOrDefault(demand.run().runId(), 0) == 0)
-                .thenComparing(demand -> demand.run().submittedAt());
-        while (!demands.isEmpty()) {
-            Demand next = Collections.min(demands, order);
-            WorkItem item = next.items().poll();
-            if (item != null && item.needsMachines()) {
-                reserveMachines(next.run(), item);
-            } else if (item == null || !placeCellItem(next.run(), item)) {
-                demands.remove(next);
+        this.pendingAgentCount = pendingAgentCount;
+        this.finishedPhaseCounts = finishedPhaseCounts;
+        machines.forEach(machine -> loads.put(machine.member(), new MachineLoad(machine)));
+        table.listRuns()
+                .forEach(run -> demands.put(
+                        run.runId(),
+                        new RunDemand(run, table.getCoverage(run.runId()).queuedItems())));
+        for (TaskRecord task : table.listUnjudgedTasks()) {
+            if (task.holdsLease() && task.hasMainWork()) {
+                addMainTask(task);
+            } else if (task.holdsLease()) {
+                addCell(task, loads.get(task.members().getFirst()));
             }
         }
-        loads.values().forEach(this::drainIdleCells);
-        startMainWork();
     }
 
-    private void measureLoads(List<AgentTable.Machine> machines) {
-        loads.clear();
-        slotCountsByTeam.clear();
-        idleCellCountsByRun.clear();
-        workingRunIds.clear();
-        machines.forEach(machine -> loads.put(machine.member(), new MachineLoad(machine)));
-        for (TaskRecord task : table.listUnjudgedTasks()) {
-            if (task.holdsLease()) {
-                task.members().forEach(member -> addMember(task, loads.get(member)));
+    void scheduleItems() {
+        List<ScheduledRun> runs = table.listActiveRuns();
+        startMainWork(runs);
+        placeCellItems(runs.stream()
+                .filter(run -> startedRunIds.contains(run.runId())
+                        || !table.getCoverage(run.runId()).awaitsMainWork())
+                .map(run -> getDemand(run.runId()))
+                .collect(Collectors.toCollection(ArrayList::new)));
+        for (MachineLoad load : loads.values()) {
+            load.idleCells.stream()
+                    .filter(cell -> !getDemand(cell.id().runId()).mayNeedCell(cell.getCellKind()))
+                    .forEach(this::drainCell);
+        }
+    }
+
+    /** Returns whether the load of {@code mainTask} must still wait for cells, once the items have been scheduled. */
+    boolean withholdsLoad(TaskRecord mainTask) {
+        RunDemand demand = getDemand(mainTask.id().runId());
+        return !demand.run.skipsWork()
+                && switch (demand.run.loadPolicy()) {
+                    case AFTER_CELLS -> demand.hasWork();
+                    case PAUSES_OWN_CELLS -> false;
+                    case EXCLUSIVE ->
+                        mainTask.members().stream().anyMatch(member -> agentsWithRunningCell.contains(member.agent()));
+                };
+    }
+
+    private void addMainTask(TaskRecord task) {
+        ScheduledRun run = table.getRun(task.id());
+        OptionalInt phaseCount = finishedPhaseCounts.apply(task);
+        if (phaseCount.orElse(0) > CONTROLS_INDEX) {
+            startedRunIds.add(run.runId());
+        }
+        // A predecessor may have started the load.
+        boolean isLoading = task.hasRunningItem() && phaseCount.orElse(TaskDriver.LOAD_INDEX) >= TaskDriver.LOAD_INDEX;
+        for (int index = 0; index < task.members().size(); index++) {
+            MachineLoad load = loads.get(task.members().get(index));
+            if (load != null) {
+                load.mainTaskCount++;
+                load.hostCount += HostPlacement.countHosts(
+                        run.groupSizes(), index, task.members().size());
+                if (isLoading) {
+                    load.loadingRuns.add(run);
+                }
             }
         }
     }
 
     /** {@code load} is null for an agent that takes no work now. */
-    private void addMember(TaskRecord task, @Nullable MachineLoad load) {
-        ScheduledRun run = table.getRun(task.id());
-        if (task.hasRunningItem() && task.hasMainWork()) {
-            if (load != null) {
-                reserveMachine(run, load);
-            }
-        } else if (task.hasRunningItem()) {
-            addWorkingCell(run, load);
-        } else if (task.state() == TaskRecord.State.WORKING) {
-            if (load == null || task.attempts().size() >= MAX_ITEMS_PER_TASK) {
-                table.putTask(task.withState(TaskRecord.State.DRAINING));
-            } else {
-                load.idleCells.add(task);
-                idleCellCountsByRun.merge(run.runId(), 1, Integer::sum);
-            }
+    private void addCell(TaskRecord cell, @Nullable MachineLoad load) {
+        RunDemand demand = getDemand(cell.id().runId());
+        boolean isOpen = cell.state() == TaskRecord.State.WORKING;
+        if (cell.hasRunningItem()) {
+            demand.addRunningItem(cell.attempts().getLast().item());
+            addWorkingCell(demand, cell.members().getFirst());
+        } else if (isOpen && load != null && cell.attempts().size() < MAX_ITEMS_PER_TASK) {
+            load.idleCells.add(cell);
+            demand.idleCellCount++;
+        } else if (isOpen && (load != null || pendingAgentCount == 0)) {
+            drainCell(cell);
+            isOpen = false;
         }
-        if (load != null) {
-            load.taskCount++;
+        if (load != null && isOpen) {
+            addOpenCell(demand, load, cell.getCellKind());
+        } else if (load != null) {
+            load.cellCount++;
+            load.drainingCellCount++;
         }
     }
 
-    private void addWorkingCell(ScheduledRun run, @Nullable MachineLoad load) {
-        workingRunIds.add(run.runId());
-        slotCountsByTeam.merge(run.team(), 1, Integer::sum);
+    private static void addOpenCell(RunDemand demand, MachineLoad load, String cellKind) {
+        load.cellCount++;
+        load.openCellCountsByTeam.merge(demand.run.team(), 1, Integer::sum);
+        demand.openCellCountsByKind.merge(cellKind, 1, Integer::sum);
+    }
+
+    private void addWorkingCell(RunDemand demand, TaskMember member) {
+        slotCountsByTeam.merge(demand.run.team(), 1, Integer::sum);
+        agentsWithRunningCell.add(member.agent());
+        MachineLoad load = loads.get(member);
         if (load != null) {
             load.workingCellCount++;
         }
     }
 
-    private void reserveMachine(ScheduledRun run, MachineLoad load) {
-        load.isReserved = true;
-        slotCountsByTeam.merge(run.team(), load.machine.capacity().slotCount(), Integer::sum);
-    }
-
-    private void renewReservations() {
-        reservations
-                .entrySet()
-                .removeIf(entry -> table.findRun(entry.getKey()).isEmpty()
-                        || !table.getCoverage(entry.getKey())
-                                .queuedItems()
-                                .contains(entry.getValue().item())
-                        || !loads.keySet().containsAll(entry.getValue().members()));
-        reservations.forEach((runId, reservation) -> listLoads(reservation)
-                .forEach(load -> reserveMachine(table.findRun(runId).orElseThrow(), load)));
-    }
-
-    private void retryWaitingRun() {
-        Optional<ScheduledRun> waitingRun = Optional.ofNullable(waitingRunId).flatMap(table::findRun);
-        waitingRunId = null;
-        waitingRun.ifPresent(run -> table.getCoverage(run.runId()).queuedItems().stream()
-                .filter(WorkItem::needsMachines)
-                .forEach(item -> reserveMachines(run, item)));
-    }
-
-    /** No main work overtakes one that waits for machines, unless that needs more than the lab has now. */
-    private void reserveMachines(ScheduledRun run, WorkItem item) {
-        if (waitingRunId != null || reservations.containsKey(run.runId()) || loads.size() < item.machineCount()) {
-            return;
-        }
-        List<MachineLoad> selected = loads.values().stream()
-                .filter(load -> !load.isReserved)
-                .sorted(Comparator.comparingInt((MachineLoad load) -> load.workingCellCount)
-                        .thenComparingInt(load -> load.taskCount))
-                .limit(item.machineCount())
-                .toList();
-        if (selected.size() < item.machineCount()) {
-            waitingRunId = run.runId();
-        } else {
-            selected.forEach(load -> reserveMachine(run, load));
-            reservations.put(
-                    run.runId(),
-                    new Reservation(
-                            item,
-                            selected.stream().map(load -> load.machine.member()).toList()));
+    /** No main work overtakes one that waits for room, unless that needs more than the lab has now. */
+    private void startMainWork(List<ScheduledRun> runs) {
+        List<MachineLoad> machines = List.copyOf(loads.values());
+        for (ScheduledRun run : runs) {
+            for (WorkItem item : table.getCoverage(run.runId()).queuedItems().stream()
+                    .filter(WorkItem::needsMachines)
+                    .toList()) {
+                int minCount = Math.max(1, Math.min(item.machineCount(), machines.size() + pendingAgentCount));
+                Optional<List<MachineLoad>> selected = HostPlacement.selectMachines(
+                        run.groupSizes(),
+                        minCount,
+                        machines.stream()
+                                .filter(MachineLoad::hasRoomForMainTask)
+                                .toList(),
+                        MachineLoad::countFreeHosts);
+                if (selected.isPresent()) {
+                    List<TaskMember> members = selected.get().stream()
+                            .map(load -> load.machine.member())
+                            .toList();
+                    addMainTask(table.addTask(run.runId(), members, item));
+                } else if (HostPlacement.selectMachines(
+                                run.groupSizes(),
+                                minCount,
+                                machines,
+                                load -> load.machine.capacity().maxHostCount())
+                        .isPresent()) {
+                    return;
+                }
+            }
         }
     }
 
-    private boolean placeCellItem(ScheduledRun run, WorkItem item) {
+    private void placeCellItems(List<RunDemand> remaining) {
+        Comparator<RunDemand> order = Comparator.comparingInt(
+                        (RunDemand demand) -> slotCountsByTeam.getOrDefault(demand.run.team(), 0))
+                // Otherwise equal teams would take turns, and each item would start a new cell.
+                .thenComparing(demand -> demand.idleCellCount == 0)
+                .thenComparing(demand -> demand.run.submittedAt());
+        while (!remaining.isEmpty()) {
+            RunDemand next = Collections.min(remaining, order);
+            WorkItem item = next.items.poll();
+            if (item == null) {
+                remaining.remove(next);
+            } else if (item.awaitsTraces() && next.hasPendingTrace) {
+                next.items.removeIf(WorkItem::awaitsTraces);
+            } else if (!placeCellItem(next, item)) {
+                next.items.removeIf(other -> other.cellKind().equals(item.cellKind()));
+                evictCells(next.run);
+            }
+        }
+    }
+
+    private boolean placeCellItem(RunDemand demand, WorkItem item) {
+        ScheduledRun run = demand.run;
+        Predicate<MachineLoad> hasIdleCell =
+                load -> load.findIdleCell(run.runId(), item.cellKind()).isPresent();
         Optional<MachineLoad> selected = loads.values().stream()
-                .filter(load -> load.countFreeSlots() > 0)
-                .filter(load ->
-                        load.hasRoomForTask() || load.findIdleCell(run.runId()).isPresent())
-                .max(Comparator.comparing((MachineLoad load) ->
-                                load.findIdleCell(run.runId()).isPresent())
-                        .thenComparingInt(load -> load.countFreeSlots() - load.idleCells.size()));
+                .filter(load -> load.countFreeSlots(run) > 0)
+                .filter(hasIdleCell.or(load -> demand.allowsNewCell(item, load.hasRoomForCell())))
+                .max(Comparator.comparing(hasIdleCell::test)
+                        .thenComparing(MachineLoad::hasRoomForCell)
+                        .thenComparingInt(load -> load.countFreeSlots(run) - load.idleCells.size()));
         if (selected.isEmpty()) {
             return false;
         }
         MachineLoad load = selected.get();
-        Optional<TaskRecord> idleCell = load.findIdleCell(run.runId());
+        Optional<TaskRecord> idleCell = load.findIdleCell(run.runId(), item.cellKind());
         if (idleCell.isPresent()) {
             load.idleCells.remove(idleCell.get());
-            idleCellCountsByRun.merge(run.runId(), -1, Integer::sum);
+            demand.idleCellCount--;
             table.putTask(idleCell.get().withItem(item));
         } else {
-            load.taskCount++;
+            addOpenCell(demand, load, item.cellKind());
             table.addTask(run.runId(), List.of(load.machine.member()), item);
         }
-        addWorkingCell(run, load);
+        demand.recordPlacement(item);
+        addWorkingCell(demand, load.machine.member());
         return true;
     }
 
-    /** An idle cell waits only while it has a slot, and a running item of its run can still yield others. */
-    private void drainIdleCells(MachineLoad load) {
-        int freeSlotCount = load.countFreeSlots();
-        for (TaskRecord cell : load.idleCells) {
-            if (!workingRunIds.contains(cell.id().runId()) || freeSlotCount-- <= 0) {
-                table.putTask(cell.withState(TaskRecord.State.DRAINING));
+    /** Makes room for the team of {@code run} on each full machine, up to an equal share. Every draining cell counts as its room. */
+    private void evictCells(ScheduledRun run) {
+        for (MachineLoad load : loads.values()) {
+            for (TaskRecord cell : load.hasRoomForCell() ? List.<TaskRecord>of() : List.copyOf(load.idleCells)) {
+                String team = table.getRun(cell.id()).team();
+                if (load.countOpenCells(team) > load.countOpenCells(run.team()) + load.drainingCellCount + 1) {
+                    load.idleCells.remove(cell);
+                    load.openCellCountsByTeam.merge(team, -1, Integer::sum);
+                    load.drainingCellCount++;
+                    getDemand(cell.id().runId()).idleCellCount--;
+                    drainCell(cell);
+                }
             }
         }
     }
 
-    private void startMainWork() {
-        for (String runId : List.copyOf(reservations.keySet())) {
-            Reservation reservation = Objects.requireNonNull(reservations.get(runId));
-            if (listLoads(reservation).allMatch(load -> load.workingCellCount == 0 && load.hasRoomForTask())) {
-                table.addTask(runId, reservation.members(), reservation.item());
-                reservations.remove(runId);
-            }
-        }
+    private void drainCell(TaskRecord cell) {
+        table.putTask(cell.withState(TaskRecord.State.DRAINING));
     }
 
-    private Stream<MachineLoad> listLoads(Reservation reservation) {
-        return reservation.members().stream().map(member -> Objects.requireNonNull(loads.get(member)));
+    private RunDemand getDemand(String runId) {
+        return Objects.requireNonNull(demands.get(runId));
     }
 }

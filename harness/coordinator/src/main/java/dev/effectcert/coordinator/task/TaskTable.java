@@ -3,6 +3,8 @@ package dev.effectcert.coordinator.task;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class TaskTable {
     private static final class RunEntry {
         ScheduledRun run;
+
+        /** Null until the run is submitted in this epoch. */
+        @Nullable
+        Integer firstTaskNumber;
+
         final SortedMap<Integer, TaskRecord> tasks = new TreeMap<>();
 
         @Nullable
@@ -33,6 +40,8 @@ final class TaskTable {
     private final Map<TaskId, TaskRecord> unjudgedTasks = new LinkedHashMap<>();
     private final Map<String, ScheduledRun> changedRuns = new LinkedHashMap<>();
     private final Map<TaskId, TaskRecord> changedTasks = new LinkedHashMap<>();
+
+    private final Set<String> endedRunIds = new HashSet<>();
 
     TaskTable(TaskPorts.Records stored) {
         stored.runs().forEach(this::putRun);
@@ -49,12 +58,48 @@ final class TaskTable {
         return getEntry(task.runId()).run;
     }
 
-    /** Leaves out a run whose own record has changed, because the records of one step are not stored atomically. */
-    List<ScheduledRun> listStoredRuns() {
+    List<ScheduledRun> listRuns() {
+        return entries.values().stream().map(entry -> entry.run).toList();
+    }
+
+    /**
+     * Lists the runs that were submitted in this epoch, oldest first. Leaves out one whose own record has changed, because the
+     * records of one step are not stored atomically.
+     */
+    List<ScheduledRun> listActiveRuns() {
         return entries.values().stream()
+                .filter(entry -> entry.firstTaskNumber != null)
                 .map(entry -> entry.run)
                 .filter(run -> !changedRuns.containsKey(run.runId()))
+                .sorted(Comparator.comparing(ScheduledRun::submittedAt))
                 .toList();
+    }
+
+    /** Keeps the record of a run that the table has or has had. */
+    void activateRun(ScheduledRun run, int firstTaskNumber) {
+        if (!endedRunIds.contains(run.runId())) {
+            if (!entries.containsKey(run.runId())) {
+                putRun(run);
+            }
+            getEntry(run.runId()).firstTaskNumber = firstTaskNumber;
+        }
+    }
+
+    /** Forgets the run and its tasks, whatever their state. */
+    void removeRun(String runId) {
+        entries.remove(runId);
+        endedRunIds.add(runId);
+        changedRuns.remove(runId);
+        unjudgedTasks.keySet().removeIf(id -> id.runId().equals(runId));
+        changedTasks.keySet().removeIf(id -> id.runId().equals(runId));
+    }
+
+    /** Counts the tasks that the harness has lost while they had {@code item} last. */
+    long countFailures(String runId, WorkItem item) {
+        return getEntry(runId).tasks.values().stream()
+                .filter(task -> task.failure() != null
+                        && task.attempts().getLast().item().equals(item))
+                .count();
     }
 
     List<TaskRecord> listUnjudgedTasks() {
@@ -81,10 +126,15 @@ final class TaskTable {
     }
 
     /** Leases {@code members} to a new task. A number that a predecessor failed to store has reached no agent. */
-    void addTask(String runId, List<TaskMember> members, WorkItem item) {
-        SortedMap<Integer, TaskRecord> tasks = getEntry(runId).tasks;
-        TaskId id = new TaskId(runId, tasks.isEmpty() ? 0 : tasks.lastKey() + 1);
-        putTask(new TaskRecord(id, members, TaskRecord.State.WORKING, List.of(), List.of()).withItem(item));
+    TaskRecord addTask(String runId, List<TaskMember> members, WorkItem item) {
+        RunEntry entry = getEntry(runId);
+        int number = Math.max(
+                Objects.requireNonNull(entry.firstTaskNumber), entry.tasks.isEmpty() ? 0 : entry.tasks.lastKey() + 1);
+        TaskRecord task = new TaskRecord(
+                        new TaskId(runId, number), members, TaskRecord.State.WORKING, List.of(), List.of())
+                .withItem(item);
+        putTask(task);
+        return task;
     }
 
     void putTask(TaskRecord task) {
@@ -100,15 +150,15 @@ final class TaskTable {
     }
 
     /** Gives an outcome to each run that has no work left, and whose tasks are all judged and stored. */
-    void publishFinishedRuns() {
+    void endFinishedRuns() {
         Set<String> busyRunIds = Stream.concat(unjudgedTasks.keySet().stream(), changedTasks.keySet().stream())
                 .map(TaskId::runId)
                 .collect(Collectors.toSet());
-        for (ScheduledRun run : listStoredRuns()) {
+        for (ScheduledRun run : listActiveRuns()) {
             RunCoverage coverage = getCoverage(run.runId());
             if (!busyRunIds.contains(run.runId()) && coverage.queuedItems().isEmpty()) {
+                removeRun(run.runId());
                 changedRuns.put(run.runId(), run.withOutcome(coverage.outcome()));
-                entries.remove(run.runId());
             }
         }
     }

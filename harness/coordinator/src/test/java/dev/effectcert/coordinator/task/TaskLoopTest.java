@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Any subset of one step's records may be stored, so none may depend on another. */
 class TaskLoopTest {
-    private static final ScheduledRun RUN = new ScheduledRun(
-            "run-1", "red", Instant.EPOCH, List.of(new WorkItem("main", 1)), Duration.ofSeconds(1), false, null);
+    private static final ScheduledRun RUN = createRun("run-1", Instant.EPOCH);
 
     private final List<TaskPorts.Records> writes = new ArrayList<>();
     private final TaskLoop loop =
@@ -30,7 +29,7 @@ class TaskLoopTest {
     void shouldStoreARunBeforeItsFirstTask() {
         startLoop();
 
-        var _ = loop.submitRun(RUN);
+        loop.submitRun(RUN, 0);
         runSteps();
 
         assertThat(writes).extracting(TaskPorts.Records::runs).containsExactly(List.of(RUN), List.of());
@@ -40,9 +39,8 @@ class TaskLoopTest {
     @Test
     void shouldStoreTheEndOfALeaseBeforeItReusesTheMachine() {
         startLoop();
-        var _ = loop.submitRun(RUN);
-        var _ = loop.submitRun(
-                new ScheduledRun("run-2", "red", Instant.MAX, RUN.items(), RUN.stallTimeout(), false, null));
+        loop.submitRun(RUN, 0);
+        loop.submitRun(createRun("run-2", Instant.MAX), 0);
         runSteps();
         writes.clear();
 
@@ -51,6 +49,28 @@ class TaskLoopTest {
 
         assertThat(listWrittenStates())
                 .startsWith(List.of(TaskRecord.State.FENCING), List.of(TaskRecord.State.WORKING));
+    }
+
+    @Test
+    void shouldNumberTasksFromTheRangeOfTheExecution() {
+        startLoop();
+        loop.submitRun(RUN, 100);
+        runSteps();
+
+        assertThat(writes.getLast().tasks())
+                .extracting(task -> task.id().number())
+                .containsExactly(100);
+    }
+
+    private static ScheduledRun createRun(String runId, Instant submittedAt) {
+        return new ScheduledRun(
+                runId,
+                "red",
+                submittedAt,
+                List.of(new WorkItem("main", 1)),
+                List.of(1),
+                ScheduledRun.LoadPolicy.EXCLUSIVE,
+                TaskLoop.STEP_INTERVAL.multipliedBy(4));
     }
 
     private void startLoop() {

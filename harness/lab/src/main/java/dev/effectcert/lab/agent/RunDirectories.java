@@ -1,6 +1,5 @@
 package dev.effectcert.lab.agent;
 
-import dev.effectcert.agent.api.AgentEndpoints;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.BuildContents;
@@ -37,13 +36,13 @@ public final class RunDirectories implements AutoCloseable {
     public static final Endpoint<InstallRequest, InstallResponse> INSTALL_BUILD =
             new Endpoint<>("/agent/v1/install-build", InstallRequest.class, InstallResponse.class);
     /** Removes the files of a released run, also if they predate the agent's last start. */
-    public static final Endpoint<AgentEndpoints.Caller, Empty> REMOVE_FILES =
-            new Endpoint<>("/agent/v1/remove-files", AgentEndpoints.Caller.class, Empty.class);
+    public static final Endpoint<String, Empty> REMOVE_FILES =
+            new Endpoint<>("/agent/v1/remove-files", String.class, Empty.class);
 
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
     /** {@code outageTimeout} is how long the agent retries while no witness node supplies the archive. */
-    public record InstallRequest(AgentEndpoints.Caller caller, Build build, Duration outageTimeout) {}
+    public record InstallRequest(String runId, Build build, Duration outageTimeout) {}
 
     /** {@code buildDirectory} is null while the installation is in progress. */
     public record InstallResponse(@Nullable String buildDirectory) {}
@@ -70,7 +69,7 @@ public final class RunDirectories implements AutoCloseable {
 
     public void addRoutes(JsonServer server) {
         server.addRoute(INSTALL_BUILD, this::pollInstallation);
-        server.addRoute(REMOVE_FILES, caller -> removeFiles(caller.runId()));
+        server.addRoute(REMOVE_FILES, runId -> removeFiles(checkRunId(runId)));
     }
 
     /** Is empty unless this process has installed the run's build. */
@@ -94,8 +93,17 @@ public final class RunDirectories implements AutoCloseable {
         installers.keySet().forEach(this::stopInstaller);
     }
 
+    /** The run id names a directory. */
+    private static String checkRunId(String runId) {
+        if (!runId.matches("[A-Za-z0-9-]{1,128}")) {
+            throw new HttpStatusException(
+                    400, "runId must be 1 to 128 letters, digits or hyphens, got '" + runId + "'");
+        }
+        return runId;
+    }
+
     private InstallResponse pollInstallation(InstallRequest request) {
-        Installer installer = installers.computeIfAbsent(request.caller().runId(), _ -> {
+        Installer installer = installers.computeIfAbsent(checkRunId(request.runId()), _ -> {
             ExecutorService executor = Executors.newThreadPerTaskExecutor(
                     Thread.ofPlatform().daemon().name("build-installer").factory());
             return new Installer(executor, executor.submit(() -> installBuild(request)));
@@ -108,6 +116,9 @@ public final class RunDirectories implements AutoCloseable {
         } catch (TimeoutException | InterruptedException _) {
             return new InstallResponse(null);
         } catch (ExecutionException e) {
+            // A later task tries again.
+            installers.remove(request.runId(), installer);
+            installer.executor().shutdown();
             throw new HttpStatusException(
                     500, "cannot install build " + request.build().buildDigest() + ": " + e.getCause());
         }
@@ -115,7 +126,7 @@ public final class RunDirectories implements AutoCloseable {
 
     private Path installBuild(InstallRequest request) throws IOException, InterruptedException {
         Build build = request.build();
-        Path parent = buildsDirectory.resolve(request.caller().runId());
+        Path parent = buildsDirectory.resolve(request.runId());
         ScratchDirectory.deleteIfExists(parent);
         Path archive = Files.createDirectory(parent).resolve("build.zip");
         Path directory = parent.resolve("build");
@@ -127,7 +138,7 @@ public final class RunDirectories implements AutoCloseable {
         if (!BuildDigest.matchesDigest(contents, build.buildDigest())) {
             throw new IOException("the extracted files have the digest " + BuildDigest.computeDigest(contents));
         }
-        installedFiles.put(request.caller().runId(), contents.listFilesAndLinks());
+        installedFiles.put(request.runId(), contents.listFilesAndLinks());
         return directory;
     }
 

@@ -1,12 +1,14 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.CoordinatorContext;
+import dev.effectcert.coordinator.TaskCoordinator;
 import dev.effectcert.lab.api.LabStatus;
 import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabLimits;
+import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.BuildStore;
 import dev.effectcert.lab.queue.RegistrySession;
@@ -62,17 +64,20 @@ public final class ActiveLab implements AutoCloseable {
                 setup.vertx(), setup.credentials(), setup.config().createTopology());
         coordinatorName = setup.name();
         recordPublications(store, setup.registry());
+        AgentHealth agentHealth = new AgentHealth();
+        TaskCoordinator tasks = new TaskCoordinator(context, agentHealth::limitCapacity);
         lab = new LabContext(
                 setup.config(),
                 setup.harnessVersion(),
                 context,
+                tasks,
                 session,
                 store,
                 builds,
                 new StorageQuota(store, builds, limits.getStorageBytesPerTeam()),
                 setup.archives(),
                 new BundleStore(setup.archives(), witness, limits.outageTimeout(), setup.scratchDirectory()),
-                new NodeMonitor(setup.config(), context, store),
+                new NodeMonitor(setup.config(), tasks, store, agentHealth),
                 new RollbackDetector(
                         new JsonClient(setup.vertx(), setup.credentials()),
                         setup.config().listReceiptHolders(),
@@ -142,6 +147,11 @@ public final class ActiveLab implements AutoCloseable {
         return status;
     }
 
+    /** Lets an agent take tasks, even one that this coordinator's config lacks. */
+    public void addAgent(NodeConfig.Agent agent) {
+        lab.nodes().addAgent(agent);
+    }
+
     public TeamRuns getRuns(String team) {
         return new TeamRuns(lab, scheduler, team);
     }
@@ -191,6 +201,7 @@ public final class ActiveLab implements AutoCloseable {
         maintenanceTasks.forEach(PeriodicTask::close);
         partitions.close();
         lab.nodes().close();
+        lab.tasks().close();
         lab.rollbacks().close();
     }
 

@@ -1,6 +1,5 @@
 package dev.effectcert.lab.control;
 
-import dev.effectcert.agent.api.AgentEndpoints;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunResult;
@@ -30,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -45,17 +45,25 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     private final RunSpec spec;
     private final Build build;
     private final Plan plan;
+    private final Consumer<Optional<String>> problemListener;
     private final ScratchDirectory scratch;
     private final Path outputDirectory;
     private final Path evidenceDirectory;
     private final JsonClient client;
 
-    ArchivedRunFiles(LabContext lab, RunSpec spec, Build build, Plan plan, ScratchDirectory scratch)
+    ArchivedRunFiles(
+            LabContext lab,
+            RunSpec spec,
+            Build build,
+            Plan plan,
+            ScratchDirectory scratch,
+            Consumer<Optional<String>> problemListener)
             throws IOException {
         this.lab = lab;
         this.spec = spec;
         this.build = build;
         this.plan = plan;
+        this.problemListener = problemListener;
         this.scratch = scratch;
         outputDirectory = Files.createDirectory(scratch.resolve("output"));
         evidenceDirectory = outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY);
@@ -84,9 +92,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
             throw new HttpStatusException(500, "cannot install build " + build.buildDigest() + ": its disk hangs");
         }
         RunDirectories.InstallRequest request = new RunDirectories.InstallRequest(
-                new AgentEndpoints.Caller(spec.runId(), lab.coordinator().epoch()),
-                build,
-                lab.coordinator().outageTimeout());
+                spec.runId(), build, lab.coordinator().outageTimeout());
         return Optional.ofNullable(client.callEndpoint(agent, RunDirectories.INSTALL_BUILD, request, CALL_TIMEOUT)
                 .buildDirectory());
     }
@@ -100,13 +106,37 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
-    public void recordStart() throws IOException {
-        lab.rollbacks().recordStart(spec.runId(), this::mayRespond, lab.createQuorum());
+    public List<Address> resolveAgents(List<Address> members) {
+        return members;
     }
 
     @Override
-    public boolean hasStarted() throws IOException {
-        return lab.rollbacks().hasStarted(spec.runId(), this::mayRespond, lab.createQuorum());
+    public String getTeam() {
+        return spec.submission().team();
+    }
+
+    @Override
+    public void recordStart(int executionIndex) throws IOException {
+        lab.rollbacks().recordStart(spec.runId(), executionIndex, this::mayRespond, lab.createQuorum());
+    }
+
+    @Override
+    public int countStarts() throws IOException {
+        return lab.rollbacks().countStarts(spec.runId(), this::mayRespond, lab.createQuorum());
+    }
+
+    @Override
+    public boolean predatesUpgrade() {
+        return lab.coordinator()
+                .registry()
+                .getRun(spec.runId())
+                .filter(run -> !run.description().harnessVersion().equals(lab.harnessVersion()))
+                .isPresent();
+    }
+
+    @Override
+    public void recordProblem(Optional<String> problem) {
+        problemListener.accept(problem);
     }
 
     @Override
@@ -129,7 +159,7 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
-    public boolean isResumable() {
+    public boolean isInLab() {
         return true;
     }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,7 @@ final class EvidenceMonitor {
     private volatile Set<String> missingDigests = Set.of();
     // Both are guarded by this.
     private final IntactRuns intactRuns = new IntactRuns();
-    private final Map<String, Map<StreamId, Long>> sizesByIncompleteRunId = new HashMap<>();
+    private final Map<String, Map<String, Map<StreamId, Long>>> sizesByIncompleteRunId = new HashMap<>();
 
     EvidenceMonitor(RegistrySession session, RegistryClient registry, RunStore store, BundleStore bundles) {
         this.session = session;
@@ -99,26 +100,37 @@ final class EvidenceMonitor {
     }
 
     private boolean hasEvidence(RunRecord run, StreamInspector inspector) throws IOException {
-        Map<StreamId, Long> sizes = sizesByIncompleteRunId.computeIfAbsent(
-                run.getId(), runId -> new HashMap<>(StreamSizes.loadSizes(session, registry, runId)));
+        Map<String, Map<StreamId, Long>> sizes = sizesByIncompleteRunId.computeIfAbsent(
+                run.getId(), runId -> Uncheck.get(() -> StreamSizes.loadSizes(session, registry, runId)));
         try {
-            if (inspector.hasStreams(run.getId(), sizes)) {
+            if (hasStreams(sizes, inspector)) {
                 return true;
             }
             if (incompleteRunIds.contains(run.getId())) {
                 return false;
             }
             // The sizes of a run from before version 0.4.0 include the streams whose export was defective.
-            return sizes.keySet()
+            return Objects.requireNonNull(sizes.get(run.getId()))
+                            .keySet()
                             .removeAll(
                                     bundles.listArchivedStreams(run.archives().getEvidenceArchiveDigest()))
-                    && inspector.hasStreams(run.getId(), sizes);
+                    && hasStreams(sizes, inspector);
         } catch (IOException e) {
             throw new IOException("cannot check the evidence of run " + run.getId() + ": " + e.getMessage(), e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while checking the evidence of run " + run.getId());
         }
+    }
+
+    private static boolean hasStreams(Map<String, Map<StreamId, Long>> sizesByTask, StreamInspector inspector)
+            throws IOException {
+        for (Map.Entry<String, Map<StreamId, Long>> task : sizesByTask.entrySet()) {
+            if (!inspector.hasStreams(task.getKey(), task.getValue())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Lists what the checks so far have found, and the operator has not accepted. */

@@ -1,7 +1,7 @@
 package dev.effectcert.lab.control;
 
-import dev.effectcert.agent.api.AgentEndpoints;
-import dev.effectcert.coordinator.CoordinatorContext;
+import dev.effectcert.agent.api.TaskClient;
+import dev.effectcert.coordinator.TaskCoordinator;
 import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Capacity;
 import dev.effectcert.lab.api.NodeRole;
@@ -11,6 +11,7 @@ import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.node.NodeHealth;
 import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.AgentPool;
+import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.protocol.Json;
@@ -24,11 +25,13 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,15 +50,69 @@ final class NodeMonitor implements AutoCloseable {
     private final RunStore store;
     private final JsonClient client;
     private final Map<String, NodeHealth> reports = new ConcurrentHashMap<>();
-    private final List<PeriodicTask> tasks;
+    private final TaskCoordinator coordinator;
+    private final AgentHealth agentHealth;
+    private final MainHosts mainHosts;
 
-    NodeMonitor(LabConfig config, CoordinatorContext context, RunStore store) {
+    // The configured nodes in their order, and then the agents that have announced themselves. Written under this.
+    private final List<NodeConfig> nodes = new CopyOnWriteArrayList<>();
+    private final Map<String, PeriodicTask> tasksByName = new HashMap<>();
+    private boolean isClosed;
+
+    NodeMonitor(LabConfig config, TaskCoordinator coordinator, RunStore store, AgentHealth agentHealth) {
         this.config = config;
         this.store = store;
-        client = new JsonClient(context.vertx(), context.credentials());
-        tasks = config.listNodes().stream()
-                .map(node -> new PeriodicTask("monitor-" + node.name(), POLL_INTERVAL, () -> pollNode(node)))
+        this.coordinator = coordinator;
+        this.agentHealth = agentHealth;
+        mainHosts = new MainHosts(coordinator.getStore());
+        client = new JsonClient(
+                coordinator.getContext().vertx(), coordinator.getContext().credentials());
+        config.listNodes().forEach(this::addNode);
+    }
+
+    /** Has no effect on a known address. Replaces a silent agent with the same name, as after a move. It stays listed until the epoch ends. */
+    synchronized void addAgent(NodeConfig.Agent agent) {
+        List<NodeConfig> matches = nodes.stream()
+                .filter(node ->
+                        node.name().equals(agent.name()) || node.address().equals(agent.address()))
                 .toList();
+        // Two running agents with one name would otherwise replace each other for ever.
+        boolean isReplaceable = matches.stream()
+                .allMatch(node -> node instanceof NodeConfig.Agent
+                        && !mayRespond(node.address())
+                        && !node.address().equals(agent.address()));
+        if (!isClosed && isReplaceable) {
+            for (NodeConfig node : matches) {
+                nodes.remove(node);
+                Objects.requireNonNull(tasksByName.remove(node.name())).close();
+                reports.remove(node.name());
+            }
+            LOG.info("Agent {} has joined at {}", agent.name(), agent.address());
+            addNode(agent);
+        }
+    }
+
+    private void addNode(NodeConfig node) {
+        nodes.add(node);
+        tasksByName.put(node.name(), new PeriodicTask("monitor-" + node.name(), POLL_INTERVAL, () -> pollNode(node)));
+    }
+
+    private List<NodeConfig.Agent> listAgents() {
+        return nodes.stream()
+                .filter(NodeConfig.Agent.class::isInstance)
+                .map(NodeConfig.Agent.class::cast)
+                .toList();
+    }
+
+    /** Returns the hosts of the run's main work by the names of their agents. A run that has none now shows its allocation. */
+    Map<String, Integer> countHostsByAgent(RunRecord run) {
+        Map<Address, Integer> hostCounts = run.getState().holdsAgents() ? mainHosts.countHosts(run) : Map.of();
+        Map<String, Integer> current = listAgents().stream()
+                .filter(agent -> hostCounts.containsKey(agent.address()))
+                .collect(Collectors.toMap(NodeConfig::name, agent -> hostCounts.getOrDefault(agent.address(), 0)));
+        return current.isEmpty()
+                ? run.listShares().stream().collect(Collectors.toMap(Allocation.Share::agent, Allocation.Share::hosts))
+                : current;
     }
 
     /** A run has a stream on every shard, so it cannot be sealed unless each has a majority. */
@@ -69,7 +126,7 @@ final class NodeMonitor implements AutoCloseable {
 
     AgentPool getAgentPool() {
         List<AgentPool.Agent> agents = new ArrayList<>();
-        for (NodeConfig node : config.agents()) {
+        for (NodeConfig node : listAgents()) {
             NodeHealth health = getHealth(node);
             NodeHealth.AgentDetails details = health.agent();
             if (health.healthy() && details != null) {
@@ -82,7 +139,7 @@ final class NodeMonitor implements AutoCloseable {
 
     /** Returns the most that the agents can offer once all are healthy. One that is down has its configured limit, or none. */
     AgentPool getMaximumPool() {
-        return new AgentPool(config.agents().stream()
+        return new AgentPool(listAgents().stream()
                 .map(node -> {
                     NodeHealth.AgentDetails details = getHealth(node).agent();
                     Capacity capacity = details != null
@@ -94,18 +151,19 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     List<NodeStatus> listNodes() {
-        return config.listNodes().stream().map(this::describeNode).toList();
+        return nodes.stream().map(this::describeNode).toList();
     }
 
     @Override
-    public void close() {
-        tasks.forEach(PeriodicTask::close);
+    public synchronized void close() {
+        isClosed = true;
+        tasksByName.values().forEach(PeriodicTask::close);
         client.close();
     }
 
     /** Returns false only if the node at {@code address} did not answer its last poll. */
     boolean mayRespond(Address address) {
-        return config.listNodes().stream()
+        return nodes.stream()
                 .noneMatch(node -> node.address().equals(address) && UNREACHABLE.equals(reports.get(node.name())));
     }
 
@@ -115,16 +173,16 @@ final class NodeMonitor implements AutoCloseable {
                         !node.name().equals(activeName) && getHealth(node).healthy());
     }
 
-    /** Lists the agents whose loss aborts no run now. */
+    /** Lists the agents whose loss would repeat no main work. */
     Set<String> listAgentsWithoutHosts() {
-        return config.agents().stream()
+        return listAgents().stream()
+                .filter(agent -> sumUsage(agent).hosts() == 0)
                 .map(NodeConfig::name)
-                .filter(name -> store.listRunsOnAgents().allMatch(run -> run.countHostsOn(name) == 0))
                 .collect(Collectors.toSet());
     }
 
     boolean hasHungDisk(Address agent) {
-        return config.agents().stream()
+        return listAgents().stream()
                 .anyMatch(node ->
                         node.address().equals(agent) && getHealth(node).state().equals(NodeHealth.DISK_HUNG));
     }
@@ -159,9 +217,10 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private Capacity sumUsage(NodeConfig agent) {
-        return listRunsOn(agent)
-                .map(run -> new Capacity(run.countHostsOn(agent.name()), 1))
-                .reduce(Capacity.ZERO, Capacity::plus);
+        int hostCount = store.listRunsOnAgents()
+                .mapToInt(run -> mainHosts.countHosts(run).getOrDefault(agent.address(), 0))
+                .sum();
+        return new Capacity(hostCount, (int) listRunsOn(agent).count());
     }
 
     private void pollNode(NodeConfig node) {
@@ -171,6 +230,8 @@ final class NodeMonitor implements AutoCloseable {
             LOG.info("Node {} is {}", node.name(), health.state());
         }
         if (health.agent() != null) {
+            agentHealth.recordHealth(node.address(), health.healthy());
+            coordinator.addAgent(node.address());
             // A final state never changes, so this is safe even if another coordinator has taken over.
             health.agent().runIds().stream()
                     .flatMap(runId -> store.findRun(runId).stream())
@@ -220,8 +281,7 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private void releaseRun(NodeConfig agent, String runId) {
-        AgentEndpoints.Caller caller = new AgentEndpoints.Caller(runId, AgentEndpoints.Caller.ANY_EPOCH);
-        client.callEndpoint(agent.address(), AgentEndpoints.RELEASE_RUN, caller, RELEASE_TIMEOUT);
-        client.callEndpoint(agent.address(), RunDirectories.REMOVE_FILES, caller, RELEASE_TIMEOUT);
+        new TaskClient(client, agent.address()).releaseRun(runId);
+        client.callEndpoint(agent.address(), RunDirectories.REMOVE_FILES, runId, RELEASE_TIMEOUT);
     }
 }

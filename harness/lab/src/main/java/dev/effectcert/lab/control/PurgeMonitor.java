@@ -1,6 +1,6 @@
 package dev.effectcert.lab.control;
 
-import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.transport.Address;
 import dev.effectcert.witness.reader.StreamInspector;
@@ -34,7 +34,7 @@ final class PurgeMonitor {
                 if (run.archives().evidencePurged()
                         && hasStream(run.getId(), inspector)
                         && lab.store().confirmPurge(run.getId())) {
-                    lab.bundles().deleteStreams(run.getId());
+                    lab.bundles().deleteStreams(lab.loadStreamSizes(run.getId()).keySet());
                 }
             }
         }
@@ -42,9 +42,12 @@ final class PurgeMonitor {
     }
 
     private boolean hasStream(String runId, StreamInspector inspector) throws IOException {
-        for (StreamSeal seal : lab.coordinator().registry().getSeals(runId).orElse(List.of())) {
-            if (seal.stream().shard() > 0 && inspector.hasStreams(runId, Map.of(seal.stream(), 1L))) {
-                return true;
+        for (Map.Entry<String, Map<StreamId, Long>> task :
+                lab.loadStreamSizes(runId).entrySet()) {
+            for (StreamId stream : task.getValue().keySet()) {
+                if (stream.shard() > 0 && inspector.hasStreams(task.getKey(), Map.of(stream, 1L))) {
+                    return true;
+                }
             }
         }
         return false;

@@ -8,7 +8,6 @@ import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.FairQueue;
 import dev.effectcert.lab.queue.QueueForecast;
-import dev.effectcert.lab.queue.RunPlans;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
 import java.time.Duration;
@@ -38,13 +37,16 @@ final class RunScheduler implements AutoCloseable {
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().daemon().name("run-", 0).factory());
     private final PeriodicTask task;
+    private boolean isLoopStarted;
 
     RunScheduler(LabContext lab) {
         this.lab = lab;
         task = new PeriodicTask("scheduler", INTERVAL, () -> {
             if (lab.rollbacks().findProblem().isEmpty()) {
+                startTaskLoop();
                 admitRuns();
                 startWorkers();
+                deleteFinishedTasks();
             }
         });
     }
@@ -101,26 +103,36 @@ final class RunScheduler implements AutoCloseable {
         }
     }
 
+    /** Not before the check for a rollback, since a write would keep a newer disk from replacing the restored ones. */
+    private void startTaskLoop() {
+        if (!isLoopStarted) {
+            isLoopStarted = true;
+            var _ = lab.tasks().startLoop().whenComplete((_, _) -> lab.session().closeSession());
+        }
+    }
+
+    private void deleteFinishedTasks() throws InterruptedException {
+        for (String runId : lab.tasks().getStore().listRunIds()) {
+            if (lab.store()
+                    .findRun(runId)
+                    .filter(run -> !run.getState().isFinal())
+                    .isEmpty()) {
+                lab.tasks().deleteRun(runId);
+            }
+        }
+    }
+
     private void admitRuns() {
         while (lab.store().listRuns(RunState.QUEUED).findAny().isPresent()
                 && lab.nodes().isWitnessAvailable()) {
             AgentPool pool = lab.nodes().getAgentPool();
             Optional<RunRecord> next = FairQueue.findNext(lab.store().listQueue(), pool);
-            Optional<Allocation> allocation = next.flatMap(run -> allocateRun(pool, run.spec()));
+            Optional<Allocation> allocation = next.flatMap(run -> pool.allocateRun(run.spec()));
             if (allocation.isEmpty()) {
                 return;
             }
             lab.store().updateRun(next.orElseThrow().getId(), run -> run.withAllocation(allocation.get()));
         }
-    }
-
-    private Optional<Allocation> allocateRun(AgentPool pool, RunSpec spec) {
-        return pool.allocateRun(spec)
-                .map(allocation -> RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest()))
-                                .findExperiments()
-                                .isPresent()
-                        ? pool.addCellAgents(allocation)
-                        : allocation);
     }
 
     private void startWorkers() {
@@ -129,7 +141,7 @@ final class RunScheduler implements AutoCloseable {
                 .listRunsOnAgents()
                 .filter(run -> !workers.containsKey(run.getId()))
                 .forEach(run -> {
-                    LOG.info("Run {} of team {} executes on {}", run.getId(), run.getTeam(), run.listShares());
+                    LOG.info("Run {} of team {} is running", run.getId(), run.getTeam());
                     RunWorker worker = new RunWorker(lab, run.spec(), Objects.requireNonNull(run.allocation()));
                     workers.put(run.getId(), worker);
                     executor.execute(worker::finishRun);

@@ -9,7 +9,6 @@ import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.coordinator.SharedJudge;
 import dev.effectcert.coordinator.StaleEpochException;
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.config.LabConfig;
@@ -20,7 +19,6 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.registry.RegistryUnavailableException;
 import dev.effectcert.registry.RunRegistration;
-import dev.effectcert.transport.Address;
 import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.NoResponseException;
 import dev.effectcert.verdict.text.Messages;
@@ -50,7 +48,8 @@ final class RunWorker {
     private final Allocation allocation;
     private volatile RunProgress progress = RunProgress.STARTING;
     private volatile @Nullable String problem;
-    private @Nullable RunExecution execution;
+    private volatile @Nullable String taskProblem;
+
     private int failureCount;
 
     RunWorker(LabContext lab, RunSpec spec, Allocation allocation) {
@@ -65,7 +64,7 @@ final class RunWorker {
 
     @Nullable
     String getProblem() {
-        return problem;
+        return problem != null ? problem : taskProblem;
     }
 
     /** Returns when the run is finished or the epoch has ended. */
@@ -139,11 +138,7 @@ final class RunWorker {
     private RunResult executeRun(ScratchDirectory scratch)
             throws IOException, InterruptedException, RunPlans.RejectedRunException {
         try (PreparedRun run = prepareWithinCrashLimit(scratch)) {
-            execution = run.execution();
             return run.execution().executeRun();
-        } finally {
-            // It holds the plan, which the next attempt loads again.
-            execution = null;
         }
     }
 
@@ -183,8 +178,9 @@ final class RunWorker {
         RunRegistration registration = stored.orElseGet(() -> createRegistration(build));
         Plan plan = new RunPlans(lab.store(), lab.archives(), scratch)
                 .loadPlan(registration.description(), stored.isPresent());
-        ArchivedRunFiles files = new ArchivedRunFiles(lab, spec, build, plan, scratch);
-        return new PreparedRun(files, new RunExecution(lab.coordinator(), registration, files, this::acceptProgress));
+        ArchivedRunFiles files =
+                new ArchivedRunFiles(lab, spec, build, plan, scratch, current -> taskProblem = current.orElse(null));
+        return new PreparedRun(files, new RunExecution(lab.tasks(), registration, files, this::acceptProgress));
     }
 
     private record PreparedRun(ArchivedRunFiles files, RunExecution execution) implements AutoCloseable {
@@ -201,29 +197,22 @@ final class RunWorker {
         }
         progress = current;
         problem = null;
-        if (execution != null && lab.store().getRun(spec.runId()).cancelRequested()) {
-            execution.cancelRun();
-        }
     }
 
     private RunRegistration createRegistration(Build build) {
         LabConfig config = lab.config();
-        List<Address> agents =
-                allocation.shares().stream().map(Allocation.Share::address).toList();
+
         RunDescription run = new RunDescription(
-                        spec.runId(),
-                        lab.harnessVersion(),
-                        build.buildDigest(),
-                        spec.submission().seed(),
-                        build.manifest(),
-                        RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest())),
-                        agents.size(),
-                        allocation.laneCount(),
-                        config.shards().size())
-                .withCellAgents((int) allocation.shares().stream()
-                        .filter(share -> share.hosts() == 0)
-                        .count());
-        Placement placement = new Placement(StepTokens.generateKey(), config.listShardAddresses(), agents);
+                spec.runId(),
+                lab.harnessVersion(),
+                build.buildDigest(),
+                spec.submission().seed(),
+                build.manifest(),
+                RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest())),
+                allocation.shares().size(),
+                allocation.laneCount(),
+                config.shards().size());
+        Placement placement = Placement.createForShards(config.listShardAddresses());
         return new RunRegistration(run, placement.encodeJson(), allocation.startedAt());
     }
 }

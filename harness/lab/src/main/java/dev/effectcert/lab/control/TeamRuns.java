@@ -220,7 +220,7 @@ public final class TeamRuns {
                 queuePosition,
                 estimate,
                 allocation == null ? null : allocation.startedAt(),
-                run.listShares().stream().collect(Collectors.toMap(Allocation.Share::agent, Allocation.Share::hosts)),
+                lab.nodes().countHostsByAgent(run),
                 progress,
                 worker.map(RunWorker::getProblem).orElse(problem),
                 run.cancelRequested(),

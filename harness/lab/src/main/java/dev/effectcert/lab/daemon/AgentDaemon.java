@@ -7,6 +7,7 @@ import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Capacity;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
+import dev.effectcert.lab.control.AgentAnnouncements;
 import dev.effectcert.lab.control.WitnessProbes;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.DiskMonitor;
@@ -59,6 +60,7 @@ public final class AgentDaemon {
                         new AgentLimits(node.maxCellsPerRun(), capacity.hosts(), capacity.runs()),
                         runs::listInstalledFiles);
                 WitnessProbes probes = new WitnessProbes(new JsonClient(vertx, credentials), lab.config());
+                AgentAnnouncements _ = new AgentAnnouncements(new JsonClient(vertx, credentials), lab.config(), node);
                 DiskMonitor disk =
                         new DiskMonitor(directory, lab.config().limits().outageTimeout(), cause -> {
                             if (!isolation.reclaimDiskSpace(directory, NodeHealth.MIN_FREE_DISK_BYTES)) {

@@ -6,6 +6,7 @@ import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.control.ActiveLab;
+import dev.effectcert.lab.control.AgentAnnouncements;
 import dev.effectcert.lab.control.CoordinatorSetup;
 import dev.effectcert.lab.control.LeaderElection;
 import dev.effectcert.lab.control.PartitionDetector;
@@ -88,6 +89,7 @@ public final class CoordinatorDaemon {
                             lease)) {
                 ReceiptDirectory.addRoutes(server, directory);
                 PartitionDetector.addRoutes(server, probeClient, config);
+                AgentAnnouncements.addRoutes(server, lease);
                 NodeEndpoints.addRoutes(
                         server,
                         credentials,

@@ -4,7 +4,7 @@ import dev.effectcert.transport.Address;
 import java.time.Instant;
 import java.util.List;
 
-/** The agents of an admitted run, in the order of their indexes in the run. */
+/** The room with which a run was admitted. Its tasks may be placed on any agent. */
 public record Allocation(Instant startedAt, List<Share> shares, int laneCount) {
     public record Share(String agent, Address address, int hosts) {}
 }

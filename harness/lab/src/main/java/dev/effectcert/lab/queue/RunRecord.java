@@ -56,13 +56,6 @@ public record RunRecord(
         return allocation == null ? List.of() : allocation.shares();
     }
 
-    public int countHostsOn(String agent) {
-        return listShares().stream()
-                .filter(share -> share.agent().equals(agent))
-                .mapToInt(Allocation.Share::hosts)
-                .sum();
-    }
-
     public @Nullable Outcome getOutcome() {
         return completion == null ? null : completion.outcome();
     }

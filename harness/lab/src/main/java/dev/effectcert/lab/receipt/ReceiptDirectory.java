@@ -35,12 +35,13 @@ public final class ReceiptDirectory {
     static final Endpoint<Receipt.Encoded[], Empty> STORE_RECEIPTS =
             new Endpoint<>("/receipts/v1/store", Receipt.Encoded[].class, Empty.class);
 
-    /** Takes a run id. A start is no receipt, since a lab can recover from its loss without the operator. */
-    static final Endpoint<String, Empty> STORE_START =
-            new Endpoint<>("/receipts/v1/store-start", String.class, Empty.class);
+    /** A start is no receipt, since a lab can recover from its loss without the operator. */
+    static final Endpoint<Starts, Empty> STORE_STARTS =
+            new Endpoint<>("/receipts/v1/store-starts", Starts.class, Empty.class);
 
-    static final Endpoint<String, Boolean> HAS_START =
-            new Endpoint<>("/receipts/v1/has-start", String.class, Boolean.class);
+    /** Takes a run id. */
+    static final Endpoint<String, Integer> COUNT_STARTS =
+            new Endpoint<>("/receipts/v1/count-starts", String.class, Integer.class);
 
     /** Identifies this process, during whose life its disk cannot have been restored. */
     static final Endpoint<Empty, String> GET_INSTANCE_ID =
@@ -50,7 +51,10 @@ public final class ReceiptDirectory {
     private static final Pattern NAME =
             Pattern.compile("[A-Za-z0-9-]+[.](queued|cancelled|finished|purged|published[.][a-z_]+[.][a-z0-9:]*)");
 
-    private static final Pattern START_NAME = Pattern.compile("[A-Za-z0-9-]+[.]started");
+    private static final Pattern START_NAME = Pattern.compile("[A-Za-z0-9-]+[.]started(-[0-9]+)?");
+
+    /** At least {@code count} executions of the run have begun. */
+    record Starts(String runId, int count) {}
 
     private final Path directory;
 
@@ -67,10 +71,10 @@ public final class ReceiptDirectory {
                         .flatMap(name -> receipts.readReceipt(name).stream())
                         .toArray(Receipt.Encoded[]::new));
         server.addRoute(STORE_RECEIPTS, batch -> Uncheck.apply(receipts::storeReceipts, batch));
-        server.addRoute(STORE_START, runId -> Uncheck.apply(receipts::storeStart, runId));
+        server.addRoute(STORE_STARTS, starts -> Uncheck.apply(receipts::storeStarts, starts));
         String instanceId = UUID.randomUUID().toString();
         server.addRoute(GET_INSTANCE_ID, _ -> instanceId);
-        server.addRoute(HAS_START, runId -> Files.exists(receipts.getStartFile(runId)));
+        server.addRoute(COUNT_STARTS, receipts::countStarts);
     }
 
     private String[] listNames(String prefix) throws IOException {
@@ -108,9 +112,19 @@ public final class ReceiptDirectory {
         return Empty.INSTANCE;
     }
 
-    private synchronized Empty storeStart(String runId) throws IOException {
+    private synchronized int countStarts(String runId) {
+        int count = 0;
+        while (Files.exists(getStartFile(runId, count))) {
+            count++;
+        }
+        return count;
+    }
+
+    private synchronized Empty storeStarts(Starts starts) throws IOException {
         createDirectory();
-        FileSync.syncPath(Files.write(getStartFile(runId), new byte[0]));
+        for (int index = countStarts(starts.runId()); index < starts.count(); index++) {
+            FileSync.syncPath(Files.write(getStartFile(starts.runId(), index), new byte[0]));
+        }
         FileSync.syncPath(directory);
         return Empty.INSTANCE;
     }
@@ -120,8 +134,8 @@ public final class ReceiptDirectory {
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
-    private Path getStartFile(String runId) {
-        return getFile(runId + ".started", START_NAME);
+    private Path getStartFile(String runId, int index) {
+        return getFile(runId + ".started" + (index == 0 ? "" : "-" + index), START_NAME);
     }
 
     private Path getFile(String name) {

@@ -26,7 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -58,7 +58,7 @@ public final class RollbackDetector implements AutoCloseable {
     private final List<PeriodicTask> tasks;
     private final Set<String> lostNames = ConcurrentHashMap.newKeySet();
     private final Set<Address> comparedNodes = ConcurrentHashMap.newKeySet();
-    private final Set<String> startedRunIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, Integer> startCounts = new ConcurrentHashMap<>();
     private final Set<String> confirmedFinishedNames = ConcurrentHashMap.newKeySet();
     private final Set<String> confirmedInstanceIds = ConcurrentHashMap.newKeySet();
     private volatile Set<String> lastMemberInstanceIds = Set.of();
@@ -153,7 +153,8 @@ public final class RollbackDetector implements AutoCloseable {
         for (String runId : runIds) {
             if (!checks.getCheck(runId).memberInstanceIds().containsAll(instanceIds)) {
                 confirmQuorum(runId, nodeFilter, quorum);
-                checks.storeCheck(new ReceiptChecks.Check(runId, instanceIds, hasStarted(runId, nodeFilter, quorum)));
+                checks.storeCheck(
+                        new ReceiptChecks.Check(runId, instanceIds, countStarts(runId, nodeFilter, quorum) > 0));
             }
         }
     }
@@ -219,25 +220,28 @@ public final class RollbackDetector implements AutoCloseable {
         }
     }
 
-    /** Records that the run's engine is about to start, on the nodes that {@code nodeFilter} accepts. */
-    public void recordStart(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
-        startedRunIds.add(runId);
+    /** Records that an execution of the run is about to start tasks, on the nodes that {@code nodeFilter} accepts. */
+    public void recordStart(String runId, int executionIndex, Predicate<Address> nodeFilter, ReceiptQuorum quorum)
+            throws IOException {
+        ReceiptDirectory.Starts starts = new ReceiptDirectory.Starts(runId, executionIndex + 1);
+        startCounts.merge(runId, starts.count(), Math::max);
         callForStart(
                 runId,
                 nodeFilter,
                 quorum,
-                node -> client.callEndpoint(node, ReceiptDirectory.STORE_START, runId, CALL_TIMEOUT));
+                node -> client.callEndpoint(node, ReceiptDirectory.STORE_STARTS, starts, CALL_TIMEOUT));
     }
 
-    /** True if a node remembers a {@link #recordStart}, which a registry that was rolled back may not. */
-    public boolean hasStarted(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
-        AtomicBoolean hasStarted = new AtomicBoolean();
-        callForStart(runId, nodeFilter, quorum, node -> {
-            if (client.callEndpoint(node, ReceiptDirectory.HAS_START, runId, CALL_TIMEOUT)) {
-                hasStarted.set(true);
-            }
-        });
-        return hasStarted.get() || checks.getCheck(runId).hasStarted();
+    /** Counts the executions that a node remembers from {@link #recordStart}, which a registry that was rolled back may not. */
+    public int countStarts(String runId, Predicate<Address> nodeFilter, ReceiptQuorum quorum) throws IOException {
+        AtomicInteger count = new AtomicInteger(checks.getCheck(runId).hasStarted() ? 1 : 0);
+        callForStart(
+                runId,
+                nodeFilter,
+                quorum,
+                node -> count.accumulateAndGet(
+                        client.callEndpoint(node, ReceiptDirectory.COUNT_STARTS, runId, CALL_TIMEOUT), Math::max));
+        return count.get();
     }
 
     /** Identifies the process of each of {@code targets} that responds. */
@@ -400,10 +404,14 @@ public final class RollbackDetector implements AutoCloseable {
         private void copyStarts() {
             for (String runId :
                     store.listRuns(RunState.RUNNING).map(RunRecord::getId).toList()) {
-                if (client.callEndpoint(node, ReceiptDirectory.HAS_START, runId, CALL_TIMEOUT)) {
-                    startedRunIds.add(runId);
-                } else if (startedRunIds.contains(runId)) {
-                    client.callEndpoint(node, ReceiptDirectory.STORE_START, runId, CALL_TIMEOUT);
+                int storedCount = client.callEndpoint(node, ReceiptDirectory.COUNT_STARTS, runId, CALL_TIMEOUT);
+                int count = startCounts.merge(runId, storedCount, Math::max);
+                if (storedCount < count) {
+                    client.callEndpoint(
+                            node,
+                            ReceiptDirectory.STORE_STARTS,
+                            new ReceiptDirectory.Starts(runId, count),
+                            CALL_TIMEOUT);
                 }
             }
         }

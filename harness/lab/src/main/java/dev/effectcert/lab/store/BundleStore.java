@@ -13,17 +13,19 @@ import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.reader.StreamInspector;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 
 /**
  * Keeps judged bundles on the witness nodes without storing a batch twice, so that a run whose evidence has filled their disks still
@@ -31,8 +33,8 @@ import java.util.stream.Collectors;
  * the bundle: the index, the end of a defective stream that no majority holds, and any stream that its shard has lost. Blocking and thread-safe.
  */
 public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration timeout, Path scratchParent) {
-    /** {@code witnessBytes} maps a stream to the number of its first bytes that the archive leaves to the witness nodes. */
-    public record StoredBundle(String archiveDigest, Map<StreamId, Long> witnessBytes) {}
+    /** {@code witnessBytes} maps the run id of each task, and then a stream, to the number of its first bytes that the archive leaves to the witness nodes. */
+    public record StoredBundle(String archiveDigest, Map<String, Map<StreamId, Long>> witnessBytes) {}
 
     /** Stores {@code bundle}, the evidence in {@code outputDirectory}. */
     public StoredBundle storeBundle(Bundle bundle, Path outputDirectory) throws IOException, InterruptedException {
@@ -45,19 +47,26 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
                 StreamInspector inspector = witness.openInspector()) {
             Path copyDirectory =
                     Files.createDirectories(scratch.resolve("files").resolve(RunExecution.EVIDENCE_DIRECTORY));
-            Map<StreamId, Long> witnessBytes = writeTails(bundle, inspector, copyDirectory);
-            for (StreamSeal seal : bundle.listCompleteSeals()) {
-                long byteCount = Files.size(bundle.getStreamPath(seal.stream()));
-                if (isOnWitness(bundle, seal.stream(), byteCount, inspector)) {
-                    witnessBytes.put(seal.stream(), byteCount);
+            Path evidenceDirectory = outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY);
+            UnaryOperator<Path> copies = file -> copyDirectory.resolve(evidenceDirectory.relativize(file));
+            Map<String, Map<StreamId, Long>> witnessBytes = new HashMap<>();
+            Set<Path> omittedFiles = new HashSet<>();
+            for (Bundle task : bundle.listTasks()) {
+                Map<StreamId, Long> byteCounts = writeTails(task, inspector, copies);
+                for (StreamSeal seal : task.listCompleteSeals()) {
+                    long byteCount = Files.size(task.getStreamPath(seal.stream()));
+                    if (isOnWitness(task, seal.stream(), byteCount, inspector)) {
+                        byteCounts.put(seal.stream(), byteCount);
+                    }
                 }
+                witnessBytes.put(task.getRun().runId(), byteCounts);
+                byteCounts.keySet().forEach(stream -> omittedFiles.add(task.getStreamPath(stream)));
             }
-            Set<Path> omittedFiles =
-                    witnessBytes.keySet().stream().map(bundle::getStreamPath).collect(Collectors.toSet());
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(
-                    outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY), file -> !omittedFiles.contains(file))) {
-                for (Path file : files) {
-                    Files.copy(file, copyDirectory.resolve(file.getFileName()));
+            try (Stream<Path> files = Files.walk(evidenceDirectory)) {
+                for (Path file : files.filter(Files::isRegularFile)
+                        .filter(file -> !omittedFiles.contains(file))
+                        .toList()) {
+                    Files.copy(file, createParent(copies.apply(file)));
                 }
             }
             Path archive = scratch.resolve("archive");
@@ -67,7 +76,7 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
     }
 
     /** Writes the tail of each defective stream whose start a majority holds, and returns the offsets of those tails. */
-    private static Map<StreamId, Long> writeTails(Bundle bundle, StreamInspector inspector, Path directory)
+    private static Map<StreamId, Long> writeTails(Bundle bundle, StreamInspector inspector, UnaryOperator<Path> copies)
             throws IOException {
         Set<StreamId> defectiveStreams = new HashSet<>(bundle.getRun().listStreams());
         bundle.listCompleteSeals().forEach(seal -> defectiveStreams.remove(seal.stream()));
@@ -88,7 +97,7 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
                 Path source = bundle.getStreamPath(prefix.getKey());
                 offsets.put(
                         prefix.getKey(),
-                        new StreamTail(directory.resolve(source.getFileName()))
+                        new StreamTail(createParent(copies.apply(source)))
                                 .writeTail(source, runId, prefix.getKey(), prefix.getValue()));
             }
         }
@@ -103,12 +112,14 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
     public Bundle restoreBundle(String archiveDigest, Path outputDirectory) throws IOException, InterruptedException {
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
             Path evidenceDirectory = extractBundle(archiveDigest, scratch);
-            restoreStreams(Bundle.open(evidenceDirectory), scratch.resolve("export"));
+            for (Bundle task : Bundle.open(evidenceDirectory).listTasks()) {
+                restoreStreams(task, scratch.resolve("export-" + task.getRun().runId()));
+            }
             return Bundle.open(Files.move(evidenceDirectory, outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY)));
         }
     }
 
-    /** Lists the streams that the archive supplies whole, which are none if no witness supplies the archive. */
+    /** Lists the streams of a run without tasks that the archive supplies whole, which are none if no witness supplies the archive. */
     public List<StreamId> listArchivedStreams(String archiveDigest) throws InterruptedException {
         try (ScratchDirectory scratch = ScratchDirectory.createIn(scratchParent)) {
             Bundle bundle = Bundle.open(extractBundle(archiveDigest, scratch));
@@ -120,8 +131,15 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
         }
     }
 
-    public void deleteStreams(String runId) throws IOException {
-        witness.deleteRun(runId, timeout);
+    public void deleteStreams(Collection<String> taskRunIds) throws IOException {
+        for (String runId : taskRunIds) {
+            witness.deleteRun(runId, timeout);
+        }
+    }
+
+    private static Path createParent(Path file) throws IOException {
+        PathUtils.createParentDirectories(file);
+        return file;
     }
 
     private Path extractBundle(String archiveDigest, ScratchDirectory scratch)
@@ -161,7 +179,7 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
                 throw new MissingDataException("no witness node supplied all of stream " + seal.stream() + " of run "
                         + bundle.getRun().runId());
             }
-            Files.move(export.getStreamPath(seal.stream()), bundle.getStreamPath(seal.stream()));
+            Files.move(export.getStreamPath(seal.stream()), createParent(bundle.getStreamPath(seal.stream())));
             new StreamTail(bundle.getStreamPath(seal.stream())).mergeTail();
         }
     }

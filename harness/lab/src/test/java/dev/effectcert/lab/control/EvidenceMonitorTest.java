@@ -64,9 +64,16 @@ class EvidenceMonitorTest extends RegistryFixture {
         StreamSizes.storeSizes(
                 successor,
                 "run",
-                Map.of(RUN.listStreams().getFirst(), 65L, RUN.listStreams().getLast(), 65L));
+                Map.of(
+                        "run-t0",
+                        Map.of(
+                                RUN.listStreams().getFirst(),
+                                65L,
+                                RUN.listStreams().getLast(),
+                                65L)));
 
-        assertThat(StreamSizes.loadSizes(successor, registry, "run")).containsOnlyKeys(RUN.listStreams());
+        assertThat(StreamSizes.loadSizes(successor, registry, "run").get("run-t0"))
+                .containsOnlyKeys(RUN.listStreams());
     }
 
     @ParameterizedTest
@@ -77,7 +84,8 @@ class EvidenceMonitorTest extends RegistryFixture {
                 directory.resolve("output"),
                 file -> isArchived || !file.toString().endsWith(".stream"),
                 archive);
-        StreamSizes.storeSizes(session, "run", Map.of(RUN.listStreams().getLast(), 65L));
+        StreamSizes.storeSizes(
+                session, "run", Map.of("run", Map.of(RUN.listStreams().getLast(), 65L)));
         EvidenceMonitor monitor = finishRun(archives.storeFile(archive));
 
         monitor.checkRuns();

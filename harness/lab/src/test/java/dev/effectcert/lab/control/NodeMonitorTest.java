@@ -3,13 +3,16 @@ package dev.effectcert.lab.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.coordinator.CoordinatorContext;
+import dev.effectcert.coordinator.TaskCoordinator;
 import dev.effectcert.lab.api.Capacity;
 import dev.effectcert.lab.api.NodeStatus;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabFile;
+import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RegistryFixture;
 import dev.effectcert.lab.queue.RunStore;
+import dev.effectcert.transport.Address;
 import dev.effectcert.transport.PortReservation;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NodeMonitorTest extends RegistryFixture {
     @Test
-    void shouldCountRunOnAgentThatHoldsOnlyCells(@TempDir Path directory) throws Exception {
+    void shouldListConfiguredAndAnnouncedAgentsWithTheirUsage(@TempDir Path directory) throws Exception {
         startRegistry(directory);
         Object[] ports = Stream.generate(
                         () -> addResource(PortReservation.reserve()).getPort())
@@ -44,8 +47,10 @@ class NodeMonitorTest extends RegistryFixture {
                 new Allocation.Share("cells", config.agents().getFirst().address(), 0);
         runs.updateRun("run", run -> run.withAllocation(new Allocation(Instant.EPOCH, List.of(share), 1)));
 
-        try (NodeMonitor monitor = new NodeMonitor(
-                config, new CoordinatorContext(vertx, credentials, registry, 1, Duration.ofMinutes(1), null), runs)) {
+        try (TaskCoordinator tasks = new TaskCoordinator(
+                        new CoordinatorContext(vertx, credentials, registry, 1, Duration.ofMinutes(1), null),
+                        (_, offered) -> offered);
+                NodeMonitor monitor = new NodeMonitor(config, tasks, runs, new AgentHealth())) {
             assertThat(monitor.listNodes())
                     .filteredOn(node -> node.name().equals("cells"))
                     .extracting(NodeStatus::used)
@@ -54,6 +59,21 @@ class NodeMonitorTest extends RegistryFixture {
                     .as("while the agent is down")
                     .extracting(agent -> agent.total().hosts())
                     .containsExactly(0);
+
+            NodeConfig.Agent newAgent = new NodeConfig.Agent(
+                    "new",
+                    Address.ofLoopback(addResource(PortReservation.reserve()).getPort()),
+                    "new",
+                    8,
+                    null,
+                    null);
+            monitor.addAgent(newAgent);
+            monitor.addAgent(newAgent);
+            monitor.addAgent(config.agents().getFirst());
+
+            assertThat(monitor.listNodes())
+                    .extracting(NodeStatus::name)
+                    .containsExactly("w0", "w1", "w2", "cells", "new");
         }
     }
 }

@@ -39,6 +39,7 @@ class RunWorkerTest extends RegistryFixture {
                 null,
                 "",
                 context,
+                null,
                 session,
                 runs,
                 new BuildStore(session, runs),

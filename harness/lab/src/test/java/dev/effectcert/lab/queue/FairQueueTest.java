@@ -70,20 +70,6 @@ class FairQueueTest {
                 .containsExactly("large=24", "medium=16");
     }
 
-    @Test
-    void shouldAddOnlyFreeAgentsWithoutHostsForCells() {
-        AgentPool pool = new AgentPool(List.of(
-                createAgent("hosts", 8, Capacity.ZERO),
-                createAgent("used", 0, new Capacity(0, 1)),
-                createAgent("idle", 0, Capacity.ZERO),
-                createAgent("full", 0, new Capacity(0, 4))));
-
-        assertThat(pool.addCellAgents(new Allocation(advanceClock(), List.of(), 1))
-                        .shares())
-                .extracting(Allocation.Share::agent)
-                .containsExactly("idle", "used");
-    }
-
     /** The first letter of {@code runId} is the team. */
     private void queueRun(String runId, int groupCount) {
         Submission submission =

@@ -167,18 +167,20 @@ class RollbackDetectorTest extends RegistryFixture {
     void shouldRememberAStartThatTheRegistryHasLostWithoutStopping() throws IOException {
         ReceiptQuorum unrestored = new ReceiptQuorum(nodes, List.of(nodes.getLast()), Set::of);
         ReceiptQuorum restored = new ReceiptQuorum(nodes, nodes, () -> detector.listInstanceIds(nodes));
-        assertThat(detector.hasStarted("run", _ -> true, unrestored)).isFalse();
-        detector.recordStart("run", nodes.getLast()::equals, unrestored);
+        assertThat(detector.countStarts("run", _ -> true, unrestored)).isZero();
+        detector.recordStart("run", 0, nodes.getLast()::equals, unrestored);
 
         rollBackTo("run");
         startEpoch(nodes);
 
-        assertThat(detector.hasStarted("run", _ -> true, restored)).isTrue();
+        assertThat(detector.countStarts("run", _ -> true, restored)).isOne();
+        detector.recordStart("run", 2, _ -> true, restored);
+        assertThat(detector.countStarts("run", _ -> true, restored)).isEqualTo(3);
         startRun("run-attempt2");
-        assertThat(detector.hasStarted("run-attempt2", _ -> true, restored)).isFalse();
+        assertThat(detector.countStarts("run-attempt2", _ -> true, restored)).isZero();
         assertThat(detector.findProblem()).isEmpty();
         assertThat(detector.listInstanceIds(nodes)).hasSize(2);
-        assertThatThrownBy(() -> detector.hasStarted("run", nodes.getFirst()::equals, restored))
+        assertThatThrownBy(() -> detector.countStarts("run", nodes.getFirst()::equals, restored))
                 .hasMessageContaining("needs receipts");
     }
 
@@ -279,7 +281,7 @@ class RollbackDetectorTest extends RegistryFixture {
         ReceiptQuorum quorum = new ReceiptQuorum(nodes, nodes.subList(2, 4), instanceIds::get);
         startEpoch(nodes);
         detector.checkEarlierRuns(_ -> true, quorum);
-        detector.recordStart("run", isSurvivor.negate(), quorum);
+        detector.recordStart("run", 0, isSurvivor.negate(), quorum);
         instanceIds.set(Set.of("restarted"));
 
         detector.checkEarlierRuns(isSurvivor, quorum);
@@ -289,7 +291,7 @@ class RollbackDetectorTest extends RegistryFixture {
         detector.checkEarlierRuns(_ -> true, quorum);
         startEpoch(nodes);
         detector.confirmQuorum("run", isSurvivor, quorum);
-        assertThat(detector.hasStarted("run", isSurvivor, quorum)).isTrue();
+        assertThat(detector.countStarts("run", isSurvivor, quorum)).isOne();
 
         instanceIds.set(Set.of("restored"));
         assertThatThrownBy(() -> detector.confirmQuorum("run", isSurvivor, quorum))
@@ -322,7 +324,7 @@ class RollbackDetectorTest extends RegistryFixture {
                 Address.ofLoopback(addResource(PortReservation.reserve()).getPort());
         List<Address> holders = List.of(nodes.getFirst(), address);
         startEpoch(holders);
-        detector.recordStart("run", _ -> true, new ReceiptQuorum(holders, holders.subList(0, 1), Set::of));
+        detector.recordStart("run", 0, _ -> true, new ReceiptQuorum(holders, holders.subList(0, 1), Set::of));
 
         startNode("erased", address);
 

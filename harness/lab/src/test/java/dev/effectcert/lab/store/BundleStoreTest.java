@@ -198,7 +198,7 @@ class BundleStoreTest {
     }
 
     private void deleteStreams() throws IOException {
-        store.deleteStreams(RUN.runId());
+        store.deleteStreams(List.of(RUN.runId()));
         await().atMost(TIMEOUT)
                 .until(() -> store.witness()
                         .exportBundle(RUN, bundle.listCompleteSeals(), directory.resolve("probe"), TIMEOUT)

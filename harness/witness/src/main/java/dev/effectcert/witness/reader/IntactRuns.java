@@ -27,7 +27,8 @@ public final class IntactRuns {
             for (Map.Entry<Integer, Losses> response :
                     shards.get(shard).listLosses(previous).entrySet()) {
                 current.put(response.getKey(), response.getValue().cursor());
-                response.getValue().runIds().forEach(runIds::remove);
+                // The loss of a task's stream is one of its run.
+                response.getValue().runIds().forEach(runId -> runIds.remove(runId.replaceFirst("-t[0-9]+$", "")));
             }
             if (!listInstances(current).equals(listInstances(previous))) {
                 runIds.clear();

@@ -4,10 +4,11 @@ import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.task.TaskRunner;
 import java.util.ArrayList;
 import java.util.List;
+import org.yaml.snakeyaml.nodes.Node;
 
 /** A machine that runs the production {@link TaskRunner}. */
 final class SimulatedAgent {
-    static final AgentCapacity CAPACITY = new AgentCapacity(2, 6);
+    static final AgentCapacity CAPACITY = new AgentCapacity(2, 6, 1, 1);
 
     final List<SimulatedDeployment> deployments = new ArrayList<>();
     World.Node process;

@@ -17,6 +17,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.yaml.snakeyaml.nodes.Node;
 
 /** A coordinator that runs the production {@link TaskLoop}. Once deposed, it continues until a write is refused. */
 final class SimulatedCoordinator {
@@ -88,7 +89,8 @@ final class SimulatedCoordinator {
 
         @Override
         public void scheduleStep(Duration delay, Runnable step) {
-            caller.scheduleAction(delay.toNanos(), step);
+            // A busy coordinator steps this slowly, and it keeps the simulation fast.
+            caller.scheduleAction(Math.max(delay.toNanos(), World.SECOND_NS / 4), step);
         }
 
         @Override

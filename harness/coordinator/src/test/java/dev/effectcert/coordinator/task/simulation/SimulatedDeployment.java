@@ -6,6 +6,7 @@ import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.agent.task.TaskDeployment;
 import dev.effectcert.coordinator.task.WorkResult;
+import dev.effectcert.evidence.Phase;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,8 @@ final class SimulatedDeployment implements TaskDeployment {
     static final long QUIET_WINDOW_NS = 6 * World.SECOND_NS;
     private static final long TICK_NS = World.SECOND_NS / 2;
     private static final long OUTAGE_TIMEOUT_NS = 20 * World.SECOND_NS;
-    private static final int MAIN_PHASE_COUNT = 3;
+    private static final int MAIN_PHASE_COUNT = Phase.SEQUENCE.indexOf(Phase.QUIET);
+    private static final int LOAD_INDEX = Phase.SEQUENCE.indexOf(Phase.LOAD);
 
     private final Simulation simulation;
     private final World world;
@@ -200,19 +202,26 @@ final class SimulatedDeployment implements TaskDeployment {
         }
     }
 
+    private boolean isLoading() {
+        return isWorking()
+                && hasMainWork()
+                && !skipsWork
+                && (phaseCount > LOAD_INDEX || (phaseCount == LOAD_INDEX && phaseEndNs >= 0));
+    }
+
     private void startPhase() {
+        phaseEndNs = world.nowNs + world.drawDurationNs(0.5, hasMainWork() && phaseCount != LOAD_INDEX ? 1 : 4);
         world.checkProperty(
                 Property.MAIN_WORK_ISOLATED,
                 agent.deployments.stream()
-                        .noneMatch(
-                                other -> other != this && other.isWorking() && (hasMainWork() || other.hasMainWork())),
+                        .noneMatch(other -> other != this && other.isWorking() && (isLoading() || other.isLoading())),
                 order.id(),
-                "shares a machine with main work");
+                "shares a machine with a load");
         history.werePhasesSeparate |= phaseCount > 0
                 && (history.writers.size() < order.members().size()
                         || history.writers.values().stream().anyMatch(member -> member.phaseCount < phaseCount));
         isDisturbed &= phaseCount > 0;
-        phaseEndNs = world.nowNs + world.drawDurationNs(0.5, 4);
+
         noteActivity();
     }
 

@@ -6,6 +6,7 @@ import dev.effectcert.coordinator.task.TaskRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 
 /** A lab whose production coordinators and task runners run on simulated time. A seed determines everything. */
 final class Simulation {
+    static final String CANCELLATION = "cancelled";
     static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
     private static final long RECOVERY_TIMEOUT_NS = 3600 * World.SECOND_NS;
@@ -68,18 +70,17 @@ final class Simulation {
                 team,
                 Instant.EPOCH.plusNanos(delayNs),
                 engine.listInitialItems(),
-                scaleTimeout(STALL_TIMEOUT),
-                false,
-                null);
-        world.scheduleAction(delayNs, () -> submitUntilStored(run));
+                Collections.nCopies(engine.machineCount(), 1),
+                ScheduledRun.LoadPolicy.EXCLUSIVE,
+                scaleTimeout(STALL_TIMEOUT));
+        world.scheduleAction(delayNs, () -> submitUntilEnded(run));
     }
 
-    private void submitUntilStored(ScheduledRun run) {
-        if (!registry.runs.containsKey(run.runId())) {
-            findActiveLoop().ifPresent(loop -> {
-                var _ = loop.submitRun(run);
-            });
-            world.scheduleAction(World.SECOND_NS, () -> submitUntilStored(run));
+    /** Each epoch needs a submission of its own. */
+    private void submitUntilEnded(ScheduledRun run) {
+        if (registry.runs.getOrDefault(run.runId(), run).outcome() == null) {
+            findActiveLoop().ifPresent(loop -> loop.submitRun(run, 0));
+            world.scheduleAction(World.SECOND_NS, () -> submitUntilEnded(run));
         }
     }
 
@@ -97,16 +98,17 @@ final class Simulation {
         world.scheduleAction(
                 delayNs,
                 () -> findActiveLoop().ifPresent(loop -> {
-                    var _ = loop.cancelRun(runId).thenAccept(isAccepted -> {
-                        if (isAccepted) {
-                            ScheduledRun stored = registry.runs.get(runId);
-                            world.checkProperty(
-                                    Property.P5,
-                                    stored != null && stored.isCancelled(),
-                                    runId,
-                                    "has an acknowledged cancellation that is not stored");
-                        }
-                    });
+                    var _ = loop.updateRun(runId, run -> run.withAbort(CANCELLATION))
+                            .thenAccept(isAccepted -> {
+                                if (isAccepted) {
+                                    ScheduledRun stored = registry.runs.get(runId);
+                                    world.checkProperty(
+                                            Property.P5,
+                                            stored != null && stored.isAborted(),
+                                            runId,
+                                            "has an acknowledged cancellation that is not stored");
+                                }
+                            });
                 }));
     }
 

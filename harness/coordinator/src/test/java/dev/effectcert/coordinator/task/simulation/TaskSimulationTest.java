@@ -45,7 +45,8 @@ class TaskSimulationTest {
                     .runs
                     .values()
                     .forEach(run -> totals.merge(
-                            run.outcome().getCode() + (run.isCancelled() ? " after a cancellation" : ""),
+                            run.outcome().getCode()
+                                    + (Simulation.CANCELLATION.equals(run.abortCause()) ? " after a cancellation" : ""),
                             1L,
                             Long::sum));
             simulation
@@ -120,10 +121,14 @@ class TaskSimulationTest {
         }
         simulation.addRun(createCorrectEngine("wide", 2, 0), "wide", 8 * SECOND_NS);
 
-        simulation.world.runUntil(45 * SECOND_NS);
+        while (simulation.registry.getTasks("wide").isEmpty()) {
+            assertThat(simulation.listTasks())
+                    .allMatch(task -> task.id().runId().matches("small-[0-2]"));
+            assertThat(simulation.world.nowNs).isLessThan(120 * SECOND_NS);
+            simulation.world.runUntil(simulation.world.nowNs + SECOND_NS);
+        }
 
-        assertThat(simulation.registry.getTasks("wide").values())
-                .anyMatch(task -> task.members().size() == 2);
+        assertThat(simulation.registry.getTasks("wide").get(0).members()).hasSize(2);
     }
 
     @Test

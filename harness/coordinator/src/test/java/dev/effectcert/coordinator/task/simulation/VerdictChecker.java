@@ -33,8 +33,8 @@ record VerdictChecker(Simulation simulation, ScheduledRun run) {
         boolean hasCause = switch (outcome) {
             case FAIL -> hasViolation;
             case BLOCKED -> engine.kind() == SimulatedEngine.Kind.ALWAYS_FAILS;
-            case RUNNER_BLOCKED -> run.isCancelled() || hasExhaustedItem();
-            case PASS -> !run.isCancelled();
+            case RUNNER_BLOCKED -> Simulation.CANCELLATION.equals(run.abortCause()) || hasExhaustedItem();
+            case PASS -> !run.isAborted();
         };
         check(Property.P5, hasCause, "has no cause");
     }

@@ -1,0 +1,138 @@
+package dev.effectcert.coordinator;
+
+import dev.effectcert.coordinator.task.ScheduledRun;
+import dev.effectcert.coordinator.task.TaskRecord;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.protocol.config.Durations;
+import dev.effectcert.registry.RunRegistration;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Submits a registered run to the scheduler, and follows it until no task is left. Confined to the run's thread, except for the requests. */
+final class RunTasks {
+    private static final String CANCELLATION = "the run was cancelled";
+
+    private static final String UPGRADE = "the lab was upgraded during the run";
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    // A restored registry has forgotten the last numbers of an execution, so each has a range of its own.
+    private static final int TASK_NUMBERS_PER_EXECUTION = 100_000;
+
+    // Long enough for an agent's restart on a busy machine.
+    private static final int OUTAGE_TIMEOUTS_WITHOUT_AGENT = 3;
+
+    private final TaskCoordinator coordinator;
+    private final TaskStore store;
+    private final RunRegistration registration;
+    private final String runId;
+    private final Plan plan;
+    private final RunFiles files;
+    private final RunJudge judge;
+    private final ProgressReporter reporter;
+    private volatile boolean isCancelled;
+    private volatile boolean isSkipRequested;
+
+    RunTasks(
+            TaskCoordinator coordinator,
+            RunRegistration registration,
+            Plan plan,
+            RunFiles files,
+            RunJudge judge,
+            ProgressReporter reporter) {
+        this.coordinator = coordinator;
+        this.registration = registration;
+        this.plan = plan;
+        this.files = files;
+        this.judge = judge;
+        this.reporter = reporter;
+        store = coordinator.getStore();
+        runId = registration.description().runId();
+    }
+
+    /** The tasks still heal their faults, since an abort would void each violation that rests on the absence of a record. */
+    void cancelRun() {
+        isCancelled = true;
+    }
+
+    boolean isCancelled() {
+        return isCancelled || files.isCancelled();
+    }
+
+    void skipRemainingWork() {
+        isSkipRequested = true;
+    }
+
+    boolean hasStarted() {
+        return store.findRun(runId).isPresent();
+    }
+
+    boolean hasEnded() {
+        return store.findRun(runId).map(ScheduledRun::outcome).isPresent();
+    }
+
+    /** Returns once every task is judged and no item is queued. An exception leaves the tasks running. */
+    void runTasks(TaskCalls calls) throws IOException, InterruptedException {
+        int executionIndex = files.countStarts();
+        if (!hasStarted()) {
+            coordinator.storeRun(createRun(executionIndex));
+        }
+        files.recordStart(executionIndex);
+        coordinator.submitRun(
+                store.findRun(runId).orElseThrow(),
+                Math.multiplyExact(executionIndex, TASK_NUMBERS_PER_EXECUTION),
+                calls);
+        if (files.predatesUpgrade()) {
+            coordinator.updateRun(runId, run -> run.withAbort(UPGRADE));
+        }
+        try {
+            Duration idleTime = Duration.ZERO;
+            while (!hasEnded()) {
+                coordinator.checkLoop();
+                ScheduledRun run = store.findRun(runId).orElseThrow();
+                List<TaskRecord> tasks = store.listTasks(runId);
+                boolean isIdle = tasks.stream().allMatch(task -> task.state() == TaskRecord.State.JUDGED);
+                idleTime = isIdle ? idleTime.plus(POLL_INTERVAL) : Duration.ZERO;
+                reporter.reportTasks(run, tasks, coordinator::listStatuses, judge.followTasks(tasks));
+                steerRun(run, idleTime, calls.findProblem());
+                Thread.sleep(POLL_INTERVAL);
+            }
+        } finally {
+            coordinator.detachRun(runId);
+        }
+    }
+
+    private ScheduledRun createRun(int executionIndex) {
+        if (files.predatesUpgrade()) {
+            return ScheduledRuns.createAborted(registration, files, UPGRADE);
+        }
+        if (isCancelled()) {
+            return ScheduledRuns.createAborted(registration, files, CANCELLATION);
+        }
+        // The forgotten tasks may have shown a violation.
+        return executionIndex > 0
+                ? ScheduledRuns.createAborted(
+                        registration, files, "the run had started before the lab was restored from older disks")
+                : ScheduledRuns.planRun(
+                        registration, plan, files, coordinator.getContext().outageTimeout());
+    }
+
+    private void steerRun(ScheduledRun run, Duration idleTime, Optional<String> witnessProblem) {
+        Duration outageTimeout = coordinator.getContext().outageTimeout();
+        Duration idleTimeout = outageTimeout.multipliedBy(OUTAGE_TIMEOUTS_WITHOUT_AGENT);
+        if (!run.isAborted() && isCancelled()) {
+            coordinator.updateRun(runId, current -> current.withAbort(CANCELLATION));
+        } else if (!run.skipsWork() && (isSkipRequested || judge.isHopeless())) {
+            coordinator.updateRun(runId, ScheduledRun::withSkippedWork);
+        } else if (!files.isInLab() && idleTime.compareTo(idleTimeout) > 0) {
+            coordinator.updateRun(
+                    runId,
+                    current -> current.withAbort("no agent took a task within " + Durations.format(idleTimeout)));
+        }
+        files.recordProblem(
+                idleTime.compareTo(outageTimeout) > 0
+                        ? Optional.of("no healthy agent has room for the run's next task")
+                        : witnessProblem);
+    }
+}

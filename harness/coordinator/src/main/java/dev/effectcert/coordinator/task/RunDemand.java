@@ -1,0 +1,68 @@
+package dev.effectcert.coordinator.task;
+
+import dev.effectcert.agent.api.task.WorkItem;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The cell items of one run during one pass of the scheduler. */
+final class RunDemand {
+    // A special cell serves few items, and each further one costs a start.
+    private static final int ITEMS_PER_SPECIAL_CELL = 8;
+
+    final ScheduledRun run;
+
+    /** The queued items that this pass may still place. */
+    final Deque<WorkItem> items = new ArrayDeque<>();
+
+    final Map<String, Integer> openCellCountsByKind = new HashMap<>();
+    int idleCellCount;
+    boolean hasRunningItem;
+
+    /** Whether a trace is queued or running, and can still yield items of any kind. */
+    boolean hasPendingTrace;
+
+    private final Map<String, Integer> queuedCountsByKind = new HashMap<>();
+
+    RunDemand(ScheduledRun run, List<WorkItem> queuedItems) {
+        this.run = run;
+        for (WorkItem item : queuedItems) {
+            if (!item.needsMachines()) {
+                items.add(item);
+                queuedCountsByKind.merge(item.cellKind(), 1, Integer::sum);
+                hasPendingTrace |= item.isTrace();
+            }
+        }
+    }
+
+    void addRunningItem(WorkItem item) {
+        hasRunningItem = true;
+        hasPendingTrace |= item.isTrace();
+    }
+
+    void recordPlacement(WorkItem item) {
+        queuedCountsByKind.merge(item.cellKind(), -1, Integer::sum);
+        addRunningItem(item);
+    }
+
+    boolean hasWork() {
+        return hasRunningItem || queuedCountsByKind.values().stream().anyMatch(count -> count > 0);
+    }
+
+    boolean mayNeedCell(String cellKind) {
+        return !run.skipsWork() && (hasPendingTrace || queuedCountsByKind.getOrDefault(cellKind, 0) > 0);
+    }
+
+    /** The first cell of a special kind needs no room, since the ordinary ones may have taken it all. */
+    boolean allowsNewCell(WorkItem item, boolean hasRoom) {
+        if (item.isOrdinary()) {
+            return hasRoom;
+        }
+        int cellCount = openCellCountsByKind.getOrDefault(item.cellKind(), 0);
+        return cellCount == 0
+                || (hasRoom
+                        && cellCount * ITEMS_PER_SPECIAL_CELL < queuedCountsByKind.getOrDefault(item.cellKind(), 0));
+    }
+}
