@@ -179,7 +179,7 @@ class CoordinatorTakeoverTest {
         Path output = Files.createDirectory(directory.resolve("out"));
         try (DaemonLab lab = new DaemonLab(directory)) {
             RunRegistration run = lab.createRegistration();
-            crashInStage(lab, run, output, "judging");
+            crashInStage(lab, run, output, "publishing");
             for (int attempt = 0; attempt < CrashCounter.LIMIT; attempt++) {
                 // Like a killed coordinator, a deposed one writes nothing more.
                 try (RunExecution execution =

@@ -1,39 +1,10 @@
 package dev.effectcert.agent.api;
 
-import dev.effectcert.evidence.Phase;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An agent's view of its part of a run. The counts are for display; only the sealed evidence is judged.
- *
- * @param phase the last phase entered, or null before the first
- * @param phaseDone for {@link Phase#QUIET}, whether the quiet window has accrued, which a new attempt reverts
- * @param phaseElapsed the time in {@code phase}, without that between a coordinator and its successor
- * @param agentNs the agent's clock, to be returned in the next poll's marker
- * @param quietDelayed whether a stall has been deducted from {@code quietAccrued}
- * @param quietExtended whether a full window of this phase has accrued, so that closing workflows have begun
- * @param witnessUnavailable how long the oldest record has waited for a majority
- * @param failure the first failure, after which the agent runs no phase but can still seal
- */
-public record Progress(
-        @Nullable Phase phase,
-        boolean phaseDone,
-        Duration phaseElapsed,
-        long agentNs,
-        Counts counts,
-        Duration quietAccrued,
-        boolean quietDelayed,
-        boolean quietExtended,
-        Duration witnessUnavailable,
-        @Nullable Failure failure) {
-
-    /** Returns how long all of {@code agents} have been quiet. */
-    public static Duration computeCommonQuiet(List<Progress> agents) {
-        return Collections.min(agents.stream().map(Progress::quietAccrued).toList());
-    }
+/** What agents report about their tasks. It is for display and scheduling; only the sealed evidence is judged. */
+public final class Progress {
+    private Progress() {}
 
     /**
      * Counts that add up over the agents of a run.
@@ -87,8 +58,7 @@ public record Progress(
             ENGINE_START,
             /** The engine exceeded a resource limit, and the agent has killed its processes. */
             LIMIT_EXCEEDED,
-            /** A cancelled run has healed its faults, and ends without the rest of its quiet window. */
-            CANCELLED,
+
             HARNESS
         }
     }
