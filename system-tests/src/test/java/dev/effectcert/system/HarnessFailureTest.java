@@ -6,6 +6,7 @@ import static dev.effectcert.system.CommandProcess.startCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.verdict.Outcome;
@@ -74,12 +75,14 @@ class HarnessFailureTest {
     }
 
     @Test
-    void shouldRecoverStreamsAndPublishRunnerBlockedWhenAgentIsKilled() throws Exception {
-        String summary = killDuringLoad(RUN, List.of("agent-0"), 3);
+    void shouldRestartAKilledAgentAndRepeatItsTasks() throws Exception {
+        killDuringLoad(RUN, List.of("agent-0"), 0);
 
-        assertThat(summary).contains("agent 0 did not answer");
-        assertEvidenceIncomplete();
-        assertThat(readVerdict(directory.resolve("out")).counts().effects()).isPositive();
+        assertThat(Bundle.open(directory.resolve("out/evidence")).listTasks())
+                .filteredOn(task -> task.getRun().hasMainDeployment())
+                .extracting(task -> task.listCompleteSeals().isEmpty())
+                .containsExactly(true, false);
+        runCommand(directory, "verify out --allow-unauthenticated", 0);
     }
 
     private String killDuringLoad(String arguments, List<String> nodes, int expectedExitCode) throws Exception {

@@ -70,7 +70,7 @@ final class NodeMonitor implements AutoCloseable {
         config.listNodes().forEach(this::addNode);
     }
 
-    /** Has no effect on a known address. Replaces a silent agent with the same name, as after a move. It stays listed until the epoch ends. */
+    /** Has no effect on a known address or a configured name. Replaces a silent agent that had announced the same name. It stays listed until the epoch ends. */
     synchronized void addAgent(NodeConfig.Agent agent) {
         List<NodeConfig> matches = nodes.stream()
                 .filter(node ->
@@ -78,7 +78,7 @@ final class NodeMonitor implements AutoCloseable {
                 .toList();
         // Two running agents with one name would otherwise replace each other for ever.
         boolean isReplaceable = matches.stream()
-                .allMatch(node -> node instanceof NodeConfig.Agent
+                .allMatch(node -> !config.listNodes().contains(node)
                         && !mayRespond(node.address())
                         && !node.address().equals(agent.address()));
         if (!isClosed && isReplaceable) {
