@@ -89,6 +89,9 @@ public final class VariantHost {
             Map.entry("forgotten-ticks", CapabilityDefects.ForgottenTicks::new),
             Map.entry("recreated-tick", context -> new CapabilityDefects.RecreatedTick(context, /* keepsId= */ false)),
             Map.entry("idempotent-tick", context -> new CapabilityDefects.RecreatedTick(context, /* keepsId= */ true)),
+            Map.entry("rerun-after-error", ErrorReplyRunners.RerunAtOnce::new),
+            Map.entry("rerun-on-stop", context -> new ErrorReplyRunners.RerunOnStop(context, /* readsBack= */ false)),
+            Map.entry("read-back", context -> new ErrorReplyRunners.RerunOnStop(context, /* readsBack= */ true)),
             Map.entry("rerun-after-close", ReceiverDefects.RerunAfterClose::new),
             Map.entry("stale-start-time", context -> new StartTimeScan(context, /* resetsStartTime= */ false)),
             Map.entry("reset-start-time", context -> new StartTimeScan(context, /* resetsStartTime= */ true)),
@@ -132,7 +135,11 @@ public final class VariantHost {
                 Noise.addLongPoll(
                         context, claimer instanceof SessionClaimer sessions ? sessions.guardRunner(runner) : runner),
                 findPart(parts, TickScheduler.class).orElse(new TickScheduler()));
-        Runtime.getRuntime().addShutdownHook(new Thread(host::close));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            findPart(parts, ErrorReplyRunners.RerunOnStop.class)
+                    .ifPresent(ErrorReplyRunners.RerunOnStop::rerunUnfinishedSteps);
+            host.close();
+        }));
         EngineHost extended = findPart(parts, HostExtension.class)
                 .map(extension -> extension.extendHost(host))
                 .orElse(host);

@@ -48,10 +48,12 @@ final class Connection {
 
     /** Must be called before a socket is attached, with the {@code splitter} of this connection's framer. */
     void interceptMessages(MessageHolds holds, MessageHolds.Origin origin, MessageSplitter splitter) {
-        requests.setQueue(
-                new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ true), this, requests));
+        RequestRejector rejector = new RequestRejector(splitter, requests, replies);
+        requests.setQueue(new MessageQueue(
+                holds, origin, splitter.getSegmenter(/* fromClient= */ true), this, requests, rejector));
         replies.setQueue(
-                new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ false), this, replies));
+                new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ false), this, replies, null));
+        replies.setRejector(rejector);
     }
 
     /** Passes all data that is read from now on to {@code dataObserver} too. */

@@ -8,6 +8,7 @@ import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import dev.effectcert.proxy.message.Rejectability;
 import dev.effectcert.proxy.message.ReleasedMessage;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ final class MessageHolds implements Interception {
                 ++connectionCount);
     }
 
-    Message createMessage(Origin origin, Segment.Label label, boolean isBlocked) {
+    Message createMessage(Origin origin, Segment.Label label, boolean isBlocked, Rejectability rejectability) {
         Exchange exchange = label.exchange();
         long firstExchangeId = origin.connectionId() << Integer.SIZE;
         return new Message(
@@ -85,7 +86,8 @@ final class MessageHolds implements Interception {
                 label.outcome(),
                 recorder.getTimeNs(),
                 isBlocked,
-                label.content());
+                label.content(),
+                origin.peer().isPresent() ? Rejectability.NEVER : rejectability);
     }
 
     Decision interceptMessage(Message message) {

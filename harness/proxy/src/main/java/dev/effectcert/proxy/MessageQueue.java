@@ -3,6 +3,7 @@ package dev.effectcert.proxy;
 import dev.effectcert.proxy.framing.Segment;
 import dev.effectcert.proxy.framing.Segmenter;
 import dev.effectcert.proxy.message.Message;
+import dev.effectcert.proxy.message.Rejectability;
 import dev.effectcert.proxy.message.ReleasedMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -27,19 +29,28 @@ final class MessageQueue {
     private final Segmenter segmenter;
     private final Connection connection;
     private final Pipe pipe;
+
+    /** Null for the server's direction. */
+    private final @Nullable RequestRejector rejector;
     /** The held segments and those behind them, in the order of arrival. */
     private final List<Entry> waitingEntries = new ArrayList<>();
 
     private final Set<Entry> heldEntries = new HashSet<>();
     private final Set<Integer> blockedStreamIds = new HashSet<>();
     /** The segments of one read are forwarded in one write, as they would be without interception. */
-    private final List<ByteBuf> output = new ArrayList<>();
+    private final List<Segment> output = new ArrayList<>();
 
     private int waitingBytes;
     private @Nullable Future<?> incompleteMessageTimer;
 
     MessageQueue(
-            MessageHolds holds, MessageHolds.Origin origin, Segmenter segmenter, Connection connection, Pipe pipe) {
+            MessageHolds holds,
+            MessageHolds.Origin origin,
+            Segmenter segmenter,
+            Connection connection,
+            Pipe pipe,
+            @Nullable RequestRejector rejector) {
+        this.rejector = rejector;
         this.holds = holds;
         this.origin = origin;
         this.segmenter = segmenter;
@@ -48,13 +59,13 @@ final class MessageQueue {
     }
 
     int getWaitingBytes() {
-        return waitingBytes;
+        return waitingBytes + (rejector == null ? 0 : rejector.getWaitingBytes());
     }
 
     /** Presents and forwards the segments that the framer has completed. */
     void processSegments() {
         if (segmenter.countFlushableBytes() >= MAX_INCOMPLETE_BYTES) {
-            segmenter.endPart(0);
+            segmenter.flushPart();
         }
         for (Segment segment = segmenter.pollSegment(); segment != null; segment = segmenter.pollSegment()) {
             cancelTimer();
@@ -76,14 +87,24 @@ final class MessageQueue {
         }
     }
 
-    void flushIncompleteMessage() {
+    /** Called at the end of the input. */
+    void flushRemainingData() {
+        segmenter.flushPart();
         segmenter.endPart(0);
+        processSegments();
+    }
+
+    private void flushIncompleteMessage() {
+        segmenter.flushPart();
         processSegments();
     }
 
     void discardSegments() {
         cancelTimer();
         clearWaitingEntries();
+        if (rejector != null) {
+            rejector.discardSegments();
+        }
     }
 
     /** Returns false if the connection must be reset. */
@@ -91,7 +112,7 @@ final class MessageQueue {
         List<Entry> blockers =
                 heldEntries.stream().filter(held -> held.blocks(entry)).toList();
         blockers.forEach(held -> held.blockedMessageCount++);
-        Message message = holds.createMessage(origin, label, !blockers.isEmpty());
+        Message message = holds.createMessage(origin, label, !blockers.isEmpty(), findRejectability(label));
         return switch (holds.interceptMessage(message)) {
             case PASS -> true;
             case HOLD -> {
@@ -100,7 +121,20 @@ final class MessageQueue {
                 yield true;
             }
             case RESET -> false;
+            case REJECT -> {
+                if (message.rejectability() == Rejectability.REJECTABLE) {
+                    Objects.requireNonNull(label.rejection()).selectRequest();
+                }
+                yield true;
+            }
         };
+    }
+
+    private Rejectability findRejectability(Segment.Label label) {
+        if (rejector == null || label.rejection() == null || label.content().length() >= MAX_INCOMPLETE_BYTES) {
+            return Rejectability.NEVER;
+        }
+        return label.isPartlyForwarded() ? Rejectability.PARTLY_FORWARDED : Rejectability.REJECTABLE;
     }
 
     private ReleasedMessage releaseEntry(Entry entry, Message message) {
@@ -130,15 +164,18 @@ final class MessageQueue {
             blockedStreamIds.add(segment.streamId());
             return false;
         }
-        output.add(segment.data());
+        output.add(segment);
         return true;
     }
 
     private void writeOutput() {
-        if (!output.isEmpty()) {
-            ByteBuf data = Unpooled.wrappedBuffer(output.toArray(ByteBuf[]::new));
-            output.clear();
-            pipe.forwardData(data);
+        List<Segment> segments = List.copyOf(output);
+        output.clear();
+        if (rejector != null) {
+            rejector.forwardSegments(segments);
+        } else if (!segments.isEmpty()) {
+            pipe.forwardData(
+                    Unpooled.wrappedBuffer(segments.stream().map(Segment::data).toArray(ByteBuf[]::new)));
         }
     }
 

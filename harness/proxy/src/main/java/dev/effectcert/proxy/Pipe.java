@@ -34,6 +34,7 @@ final class Pipe {
     private @Nullable LinkSocket source;
     private @Nullable LinkSocket destination;
     private @Nullable MessageQueue queue;
+    private @Nullable RequestRejector rejector;
     private @Nullable ByteBuf heldData;
     private boolean endOfFilePending;
     private boolean resetPending;
@@ -59,7 +60,20 @@ final class Pipe {
         this.queue = queue;
     }
 
+    /** Makes a pipe of replies pass the server's data through {@code rejector}, which calls {@link #processData}. */
+    void setRejector(RequestRejector rejector) {
+        this.rejector = rejector;
+    }
+
     void onData(ByteBuf data) {
+        if (rejector == null) {
+            processData(data);
+        } else {
+            rejector.readServerData(data);
+        }
+    }
+
+    void processData(ByteBuf data) {
         if (!owner.acceptData(data) || discardsData) {
             discardsData = true;
             data.release();
@@ -137,7 +151,10 @@ final class Pipe {
     private void endInput(boolean isClosed) {
         owner.onInputEnded(isClosed);
         if (queue != null && !discardsData) {
-            queue.flushIncompleteMessage();
+            queue.flushRemainingData();
+        }
+        if (rejector != null) {
+            rejector.endServerInput();
         }
     }
 

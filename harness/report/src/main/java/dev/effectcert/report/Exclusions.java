@@ -23,7 +23,7 @@ final class Exclusions {
 
     /** The kinds of fault that no run stages. */
     private static final List<String> UNSTAGED_FAULTS = List.of(
-            "Errors that a store returns, such as a deadlock or a full disk.",
+            "Errors that a store returns in another protocol than those of PostgreSQL, Redis, HTTP and gRPC.",
             "Loss of power: a crash keeps the writes that were not synced.",
             "An upgrade, in which two versions of the engine meet.");
 

@@ -34,7 +34,7 @@ class RuleTimelinesTest {
                         switch (rule) {
                             case HOST_EXIT, GRACEFUL_STOP, LEASE_EXPIRY, SESSION_EXPIRY, STEP_TIMEOUT ->
                                 Reason.EXPLAINED_REPEAT;
-                            case FAILED_ATTEMPT, CONNECTION_END, SERVICE_OUTAGE, COMPLETION_WRITE ->
+                            case FAILED_ATTEMPT, CONNECTION_END, SERVICE_OUTAGE, STORE_ERROR, COMPLETION_WRITE ->
                                 Reason.AVOIDABLE_REPEAT;
                             case CLOCK_SKEW -> Reason.UNDECLARED_SETTING;
                             case LATE_RENEWAL, STALE_POOL -> Reason.UNDETERMINED_REPEAT;
@@ -63,6 +63,7 @@ class RuleTimelinesTest {
                         .sendEffect(A, "second", 1100);
             case CONNECTION_END -> scriptRepeat(2100).resetConnection(A, RequestState.PENDING, 20);
             case SERVICE_OUTAGE -> scriptRepeat(2100).crashServices(20, 900);
+            case STORE_ERROR -> scriptRepeat(2100).addEvent(20, StoreErrorTest.createRejection(A, null));
             case COMPLETION_WRITE ->
                 scriptStep()
                         .sendEffect(A, "first", 10)

@@ -28,6 +28,11 @@ final class MessageChannel implements AutoCloseable {
     private final BlockingQueue<Message> outgoing = new LinkedBlockingQueue<>(MAX_QUEUED_MESSAGES);
     private final Thread writer;
 
+    /** The store answered with a RESP error, which has no id and so may answer any pending request. */
+    static final class ErrorReplyException extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
     record Message(long id, @Nullable Object body) {}
 
     MessageChannel(Socket socket) throws IOException {
@@ -68,7 +73,11 @@ final class MessageChannel implements AutoCloseable {
     }
 
     private int readLength(char expectedType) throws IOException {
-        if (input.readByte() != expectedType) {
+        byte type = input.readByte();
+        if (type == '-') {
+            throw new ErrorReplyException();
+        }
+        if (type != expectedType) {
             throw new IOException("a value does not have the type " + expectedType);
         }
         StringBuilder digits = new StringBuilder();

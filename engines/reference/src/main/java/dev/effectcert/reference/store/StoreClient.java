@@ -81,6 +81,11 @@ public final class StoreClient implements AutoCloseable {
         connection.callStore(new Request.DeleteSchedule(scheduleId));
     }
 
+    /** Returns how often the store has answered with an error. */
+    public long getErrorReplyCount() {
+        return connection.getErrorReplyCount();
+    }
+
     /** Returns how often the connection has failed or was refused. */
     public long getFailureCount() {
         return connection.getFailureCount();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pipelines the calls of many threads over one connection. Its own thread reconnects after a failure and resends every
- * unanswered request, so a lost reply or a store restart only delays a call.
+ * unanswered request, so a lost reply, an error reply or a store restart only delays a call.
  */
 final class StoreConnection implements AutoCloseable {
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
@@ -20,6 +20,7 @@ final class StoreConnection implements AutoCloseable {
     private final InetSocketAddress address;
     private final AtomicLong lastRequestId = new AtomicLong();
     private final AtomicLong failureCount = new AtomicLong();
+    private final AtomicLong errorReplyCount = new AtomicLong();
     private final Map<Long, Call> pendingCalls = new ConcurrentHashMap<>();
     private final Thread receiver;
     private volatile @Nullable MessageChannel channel;
@@ -42,6 +43,10 @@ final class StoreConnection implements AutoCloseable {
             current.sendMessage(call.request());
         }
         return call.reply().join().body();
+    }
+
+    long getErrorReplyCount() {
+        return errorReplyCount.get();
     }
 
     long getFailureCount() {
@@ -75,9 +80,9 @@ final class StoreConnection implements AutoCloseable {
                     call.reply().complete(reply);
                 }
             }
-        } catch (IOException _) {
+        } catch (IOException e) {
             channel = null;
-            failureCount.incrementAndGet();
+            (e instanceof MessageChannel.ErrorReplyException ? errorReplyCount : failureCount).incrementAndGet();
         }
     }
 }

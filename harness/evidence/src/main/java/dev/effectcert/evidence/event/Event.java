@@ -8,6 +8,7 @@ public sealed interface Event
                 HostEvent,
                 LinkEvent,
                 MemberEvent,
+                StoreErrorEvent,
                 RetiredEvent,
                 WorkflowEvent,
                 RunEvent,

@@ -23,6 +23,7 @@ import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
@@ -145,7 +146,9 @@ final class AttemptEvaluator {
         return switch (action) {
             case DELAY_MESSAGE, RACE_POLLS, STAGGER_POLLS -> MessageHeld.class;
             case DROP_MESSAGE, DROP_NEXT_REQUESTS, RESET_CONNECTIONS -> ConnectionsReset.class;
+            case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS -> RequestRejected.class;
             case CRASH_HOST,
+                    STOP_ALL_HOSTS,
                     STOP_HOST,
                     STOP_HOST_BEFORE_ACK,
                     STOP_OTHER_HOST,

@@ -32,6 +32,11 @@ public interface Action {
         return true;
     }
 
+    /** Returns false if the action was applied, but no traffic has come for it to act on. It then was inapplicable. */
+    default boolean hasActed() {
+        return true;
+    }
+
     /** Called, whatever the status was, until it returns true: the fault has then ended and is recorded. */
     boolean healAction();
 

@@ -39,6 +39,10 @@ public final class Actions {
             case HOLD_RECEIVER_REQUESTS ->
                 holdTraffic(context, Partition.Target.WITNESS, Partition.Direction.FROM_HOST);
             case LOSE_REPLIES -> new LoseReplies(context);
+            case REJECT_REQUEST -> new RejectRequests(context, RejectRequests.Scope.REQUEST);
+            case REJECT_EQUAL_REQUESTS -> new RejectRequests(context, RejectRequests.Scope.SHAPE);
+            case REJECT_ALL_REQUESTS -> new RejectRequests(context, RejectRequests.Scope.ALL);
+            case STOP_ALL_HOSTS -> new FaultOnHosts(context, Fault.Kind.STOP, cell::isHostAvailable);
             case RESET_CONNECTIONS -> new ResetConnections(context);
             case RESTART_OTHER_HOST -> endOtherHost(context, Fault.Kind.CRASH);
             case STOP_OTHER_HOST -> endOtherHost(context, Fault.Kind.STOP);

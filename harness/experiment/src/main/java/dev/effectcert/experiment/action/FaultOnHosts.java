@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Crashes or pauses several hosts at once. */
+/** Crashes, stops or pauses several hosts at once. */
 final class FaultOnHosts implements Action {
     private final List<ProcessFault> faults;
 

@@ -187,12 +187,15 @@ final class ActiveInjection {
         if (status == Action.Status.APPLIED) {
             recordEvent(new ActionApplied(index));
         } else if (status == Action.Status.INAPPLICABLE) {
-            recordEvent(new ActionInapplicable(
-                    index,
-                    "the engine gave no occasion to " + injection.action().describeAction()));
+            recordInapplicability();
         }
         triggerRelease.run();
         enterState(status == Action.Status.APPLIED ? State.IN_EFFECT : State.HEALING);
+    }
+
+    private void recordInapplicability() {
+        recordEvent(new ActionInapplicable(
+                index, "the engine gave no occasion to " + injection.action().describeAction()));
     }
 
     private void releaseIfDue() {
@@ -216,6 +219,9 @@ final class ActiveInjection {
                 };
         Duration timeout = injection.release() == Release.LAST_RETRY ? times.getRetryTimeout() : times.getHoldTimeout();
         if (isDue || (stateAge.hasReached(timeout) && stateAge.hasReached(action.getMinimumTimeout()))) {
+            if (!action.hasActed()) {
+                recordInapplicability();
+            }
             recordEvent(new ActionReleased(index, !isDue));
             enterState(State.HEALING);
         }

@@ -34,6 +34,7 @@ import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import dev.effectcert.proxy.message.Protocol;
+import dev.effectcert.proxy.message.Rejectability;
 import dev.effectcert.proxy.message.ReleasedMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,7 @@ final class FakeCell implements Cell, Interception {
     int connectionCount = 2;
     boolean isFaultReverted = true;
     boolean isCompleted;
+    Rejectability rejectability = Rejectability.REJECTABLE;
     private long messageCount;
 
     static final class Response implements PendingResponse {
@@ -232,6 +235,7 @@ final class FakeCell implements Cell, Interception {
                 id,
                 host,
                 "store",
+                OptionalInt.empty(),
                 id,
                 id,
                 id,
@@ -241,7 +245,8 @@ final class FakeCell implements Cell, Interception {
                 Message.Outcome.UNKNOWN,
                 recorder.timeNs,
                 false,
-                content);
+                content,
+                kind == Message.Kind.REQUEST ? rejectability : Rejectability.NEVER);
     }
 
     private CellFault injectFault(String name, int host) {

@@ -7,6 +7,7 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.Protocol;
+import dev.effectcert.proxy.message.Rejectability;
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,7 @@ class PeerMessageHoldTest {
                 Message.Outcome.UNKNOWN,
                 arrivalTimeNs,
                 false,
-                "");
+                "",
+                Rejectability.NEVER);
     }
 }

@@ -79,6 +79,8 @@ final class ActionCatalog {
             case FAIL_BODY -> hasRetries && kind == Kind.GATE;
             // CapabilityEnumerator chooses their points.
             case CRASH_ALL_HOSTS, SEND_SIGNAL -> false;
+            // StoreErrorEnumerator lists these.
+            case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS, STOP_ALL_HOSTS -> false;
             // FaultSequences adds these after another fault.
             case HOLD_STEP_ON_EVERY_HOST, SUBMIT_TO_OTHER_HOST -> false;
             // Only ClaimsAheadScenarios needs these.

@@ -57,6 +57,13 @@ public final class Enumerator {
 
     /** Lists the experiments whose points a correct engine need not reach: the other single faults, and pairs. */
     public static List<Experiment> listOptional(Manifest manifest, Trace trace, long seed, int pairsPerFault) {
+        return Stream.concat(
+                        listOptionalFaults(manifest, trace, seed, pairsPerFault).stream(),
+                        StoreErrorEnumerator.streamOptionalExperiments(manifest, trace))
+                .toList();
+    }
+
+    private static List<Experiment> listOptionalFaults(Manifest manifest, Trace trace, long seed, int pairsPerFault) {
         if (CapabilityEnumerator.listBases(manifest).contains(trace.base())) {
             return CapabilityEnumerator.listExperiments(manifest, trace, /* isRequired= */ false);
         }
@@ -73,8 +80,11 @@ public final class Enumerator {
     }
 
     private static Stream<Experiment> streamFixedExperiments(Manifest manifest, Trace trace) {
-        return Stream.concat(
-                listSingles(manifest, trace).stream(), new FaultSequences(manifest).listExperiments(trace).stream());
+        return Stream.of(
+                        listSingles(manifest, trace).stream(),
+                        new FaultSequences(manifest).listExperiments(trace).stream(),
+                        StoreErrorEnumerator.streamExperiments(manifest, trace))
+                .flatMap(experiments -> experiments);
     }
 
     /** Other workflows can change an engine's statements. */

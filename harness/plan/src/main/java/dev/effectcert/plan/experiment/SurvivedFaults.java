@@ -14,6 +14,7 @@ public final class SurvivedFaults {
             ActionKind.STOP_HOST_BEFORE_ACK,
             ActionKind.RESTART_OTHER_HOST,
             ActionKind.STOP_OTHER_HOST,
+            ActionKind.STOP_ALL_HOSTS,
             ActionKind.CRASH_ALL_HOSTS);
     private static final Set<ActionKind> IDLE_CONNECTION_ENDS = EnumSet.of(
             ActionKind.RESET_CONNECTIONS,

@@ -225,10 +225,26 @@ class EnumeratorTest {
             assertThat(Enumerator.listOptional(MANIFEST, recovery, seed, 1))
                     .filteredOn(
                             pair -> pair.injections().getLast().point().kind().isMessage())
+                    .filteredOn(pair -> pair.injections().getLast().action() != ActionKind.REJECT_REQUEST)
                     .hasSize(50)
                     .map(Experiment::injections)
                     .contains(expectedPair);
         }
+    }
+
+    @Test
+    void shouldRequireErrorsAtEachRequestAndOfferOneInARecovery() {
+        Point request = POINTS.get(6);
+        Injection once = new Injection(request, ActionKind.REJECT_REQUEST, Release.AT_ONCE);
+        Injection repeatedly = new Injection(request, ActionKind.REJECT_EQUAL_REQUESTS, Release.PAST_TIMEOUTS);
+        Injection stop = new Injection(Point.COMPLETION, ActionKind.STOP_ALL_HOSTS, Release.AT_ONCE);
+
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
+                .map(Experiment::injections)
+                .contains(List.of(once), List.of(repeatedly), List.of(once, stop), List.of(repeatedly, stop));
+        assertThat(Enumerator.listOptional(MANIFEST, new Trace(BASES.get(2), POINTS, true, false), 1, 1))
+                .map(Experiment::injections)
+                .contains(List.of(BASES.get(2).injections().getFirst(), once));
     }
 
     @Test

@@ -48,7 +48,7 @@ final class FatalErrors {
                         && isMysqlError(greeting.slice(MYSQL_HEADER_BYTES, packetBytes)));
     }
 
-    private static boolean isMysqlError(ByteBuf packet) {
+    static boolean isMysqlError(ByteBuf packet) {
         return packet.isReadable(1 + Short.BYTES) && packet.getUnsignedByte(0) == MysqlReply.ERROR;
     }
 

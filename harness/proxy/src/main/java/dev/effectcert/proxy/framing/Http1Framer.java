@@ -3,6 +3,7 @@ package dev.effectcert.proxy.framing;
 import dev.effectcert.proxy.message.Message.Outcome;
 import dev.effectcert.proxy.message.Protocol;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -18,11 +19,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,7 @@ final class Http1Framer implements Framer {
     /** AWS's JSON protocols, such as those of SQS and DynamoDB, name the operation only in this header. */
     private static final String OPERATION_HEADER = "X-Amz-Target";
 
-    /** Any other client error is an answer, such as that to a lost claim. */
-    private static final Set<HttpResponseStatus> UNSERVED_STATUSES =
-            Set.of(HttpResponseStatus.REQUEST_TIMEOUT, HttpResponseStatus.TOO_MANY_REQUESTS);
+    private static final String REJECTION = "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n%s\r\n";
 
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
@@ -87,6 +86,24 @@ final class Http1Framer implements Framer {
         return true;
     }
 
+    /** A client that waits for the server before it sends its body, or that changes the protocol, cannot be rejected. */
+    private @Nullable Rejection createRejection(Call call) {
+        if (HttpUtil.is100ContinueExpected(call.head())
+                || call.head().headers().contains(HttpHeaderNames.UPGRADE, "websocket", /* ignoreCase= */ true)) {
+            return null;
+        }
+        String closeHeader = HttpUtil.isKeepAlive(call.head()) ? "" : "Connection: close\r\n";
+        return new LocalRejection(
+                () -> findTurn(call.request()),
+                () -> Unpooled.copiedBuffer(REJECTION.formatted(closeHeader), StandardCharsets.US_ASCII));
+    }
+
+    /** A response of unknown length ends its request's wait early, but the next response still follows its last byte. */
+    private Rejection.Turn findTurn(Request request) {
+        Rejection.Turn turn = pending.findTurn(request);
+        return turn == Rejection.Turn.NOW && !calls.getFirst().request().equals(request) ? Rejection.Turn.LATER : turn;
+    }
+
     private void copyBodyPrefix(HttpObject part, StringBuilder bodyPrefix) {
         FramingException.require(part.decoderResult().isSuccess(), "an HTTP message is malformed");
         if (part instanceof HttpMessage) {
@@ -124,7 +141,10 @@ final class Http1Framer implements Framer {
                     String shape = HttpShapes.computeShape(call.request(), bodyPrefix) + " "
                             + call.head().headers().get(OPERATION_HEADER, "");
                     splitter.endRequest(
-                            unreadBytes, call.request(), splitter.createExchange(Protocol.HTTP1, shape.strip()));
+                            unreadBytes,
+                            call.request(),
+                            splitter.createExchange(Protocol.HTTP1, shape.strip()),
+                            createRejection(call));
                 }
             }
         }
@@ -162,6 +182,7 @@ final class Http1Framer implements Framer {
 
         private void readHead(HttpResponse response, Request request, int unreadBytes) {
             head = response;
+            TransientError.findInHttp(response.status().code()).ifPresent(error -> pending.reportError(request, error));
             closeNotice = findCloseNotice(response);
             isStream = false;
             if (HttpUtil.isContentLengthSet(response) || isContentAlwaysEmpty(response)) {
@@ -187,8 +208,7 @@ final class Http1Framer implements Framer {
             if (!isRequested && hasKnownEnd && HttpUtil.isKeepAlive(response)) {
                 return CloseNotice.NONE;
             }
-            if (response.status().codeClass() == HttpStatusClass.SERVER_ERROR
-                    || UNSERVED_STATUSES.contains(response.status())) {
+            if (TransientError.findInHttp(response.status().code()).isPresent()) {
                 return CloseNotice.ERROR_REPLY;
             }
             // The server decides when a body without a known end ends.

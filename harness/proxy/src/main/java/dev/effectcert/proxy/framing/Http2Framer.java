@@ -6,7 +6,6 @@ import io.netty.handler.codec.http2.Http2Headers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +51,18 @@ final class Http2Framer implements Framer {
 
     @Override
     public boolean readServerData(ByteBuf data) {
+        if (splitter != null && data.isReadable()) {
+            splitter.getHttp2Rejections().noteServerPreface();
+        }
         return serverFrames.containsMessage(data);
     }
 
     private void closeStream(int streamId, boolean fromClient) {
         Stream stream = streamsById.remove(streamId);
         if (stream != null) {
+            if (splitter != null) {
+                splitter.getSegmenter(/* fromClient= */ true).removeIncompleteStream(streamId);
+            }
             // A server that is leaving has ended a request without a result.
             if (!fromClient && stream.request != null && hasServerGoAway) {
                 closeNotice = CloseNotice.ERROR_REPLY;
@@ -74,13 +79,13 @@ final class Http2Framer implements Framer {
         private @Nullable Request request;
         private boolean hasServerData;
 
-        Stream(Http2Headers headers) {
+        Stream(int streamId, Http2Headers headers) {
             method = String.valueOf(headers.method());
             path = String.valueOf(headers.path());
             messages = splitter == null
                     ? null
                     : new Http2Messages(
-                            splitter, HttpShapes.createRequest(method, path, /* isFramed= */ true), headers);
+                            splitter, streamId, HttpShapes.createRequest(method, path, /* isFramed= */ true), headers);
         }
 
         void readClientFrame(boolean hasData, boolean endsStream) {
@@ -88,6 +93,19 @@ final class Http2Framer implements Framer {
                 request = pending.startRequest(HttpShapes.createRequest(method, path, /* isFramed= */ true));
             } else if (hasData) {
                 duplexWaits.addClientMessage(() -> HttpShapes.createRequest(method, path, /* isFramed= */ false));
+            }
+        }
+
+        void readStatus(Http2Headers headers) {
+            TransientError.findInHttp(headers.getInt(":status", 0))
+                    .or(() -> TransientError.findInGrpc(headers.getInt("grpc-status", 0)))
+                    .ifPresent(error -> pending.reportError(
+                            messages == null
+                                    ? HttpShapes.createRequest(method, path, /* isFramed= */ true)
+                                    : messages.getRequest(),
+                            error));
+            if (messages != null) {
+                messages.readStatus(headers);
             }
         }
 
@@ -108,18 +126,18 @@ final class Http2Framer implements Framer {
         }
 
         @Override
-        Segment.@Nullable Label readHeaders(int streamId, @Nullable Http2Headers headers, boolean endsStream) {
+        Segment.@Nullable Label readHeaders(int streamId, Http2Headers headers, boolean endsStream) {
             if (fromClient && streamId > lastStreamId) {
                 lastStreamId = streamId;
                 // The receiver of re-encoded headers cannot read the sender's own, so interception must continue.
                 FramingException.require(splitter != null || streamsById.size() < MAX_STREAMS, "too many open streams");
                 if (streamsById.size() < MAX_STREAMS) {
-                    streamsById.put(streamId, new Stream(Objects.requireNonNull(headers)));
+                    streamsById.put(streamId, new Stream(streamId, headers));
                 }
             }
             Stream stream = streamsById.get(streamId);
-            if (!fromClient && headers != null && stream != null && stream.messages != null) {
-                stream.messages.readStatus(headers);
+            if (!fromClient && stream != null) {
+                stream.readStatus(headers);
             }
             return readPayload(streamId, Unpooled.EMPTY_BUFFER, endsStream);
         }

@@ -20,13 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Http2Frames extends FrameReader {
     private static final int PRIORITY_BYTES = 5;
-    private static final int GO_AWAY_BYTES = 8;
+    private static final int DATA_PREFIX_BYTES = 8;
     private static final int MAX_HEADER_BYTES = 1024 * 1024;
     /** Sets the size of the table to 0, which satisfies any limit in the receiver's settings. */
     private static final int EMPTY_TABLE_INSTRUCTION = 0x20;
 
     private final @Nullable Segmenter segmenter;
-    private final boolean decodesHeaders;
     private final DefaultHttp2HeadersDecoder decoder = new DefaultHttp2HeadersDecoder(false, MAX_HEADER_BYTES);
     private final DefaultHttp2HeadersEncoder encoder =
             new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.ALWAYS_SENSITIVE);
@@ -39,7 +38,6 @@ abstract class Http2Frames extends FrameReader {
     Http2Frames(boolean fromClient, @Nullable MessageSplitter splitter) {
         super(Http2CodecUtil.FRAME_HEADER_LENGTH);
         segmenter = splitter == null ? null : splitter.getSegmenter(fromClient);
-        decodesHeaders = fromClient || segmenter != null;
         if (segmenter != null) {
             segmenter.setRequiresWholeFrames(true);
         }
@@ -51,8 +49,8 @@ abstract class Http2Frames extends FrameReader {
         }
     }
 
-    /** Returns the message that the block completes. {@code headers} is null if nothing needs them. */
-    abstract Segment.@Nullable Label readHeaders(int streamId, @Nullable Http2Headers headers, boolean endsStream);
+    /** Returns the message that the block completes. */
+    abstract Segment.@Nullable Label readHeaders(int streamId, Http2Headers headers, boolean endsStream);
 
     /** Returns the message that the frame completes. Without interception, {@code payload} is only a prefix. */
     abstract Segment.@Nullable Label readPayload(int streamId, ByteBuf payload, boolean endsStream);
@@ -74,8 +72,8 @@ abstract class Http2Frames extends FrameReader {
 
     @Override
     final int getCopyLimit(ByteBuf header) {
-        boolean needsBody = header.getByte(3) == Http2FrameTypes.DATA ? segmenter != null : decodesHeaders;
-        return needsBody ? Integer.MAX_VALUE : GO_AWAY_BYTES;
+        boolean needsBody = header.getByte(3) != Http2FrameTypes.DATA || segmenter != null;
+        return needsBody ? Integer.MAX_VALUE : DATA_PREFIX_BYTES;
     }
 
     @Override
@@ -87,7 +85,7 @@ abstract class Http2Frames extends FrameReader {
             case Http2FrameTypes.DATA ->
                 endFrame(streamId, readPayload(streamId, removePadding(header, flags, body), flags.endOfStream()));
             case Http2FrameTypes.HEADERS, Http2FrameTypes.PUSH_PROMISE -> {
-                ByteBuf fragment = decodesHeaders ? removePadding(header, flags, body) : body;
+                ByteBuf fragment = removePadding(header, flags, body);
                 boolean isPromise = type == Http2FrameTypes.PUSH_PROMISE;
                 headersEndStream = !isPromise && flags.endOfStream();
                 promisedStreamId = isPromise ? fragment.readInt() : 0;
@@ -121,9 +119,7 @@ abstract class Http2Frames extends FrameReader {
     }
 
     private void readFragment(int streamId, Http2Flags flags, ByteBuf fragment) {
-        if (decodesHeaders) {
-            headerBlock.writeBytes(fragment);
-        }
+        headerBlock.writeBytes(fragment);
         if (flags.endOfHeaders()) {
             endHeaderBlock(streamId);
         }
@@ -132,10 +128,10 @@ abstract class Http2Frames extends FrameReader {
     private void endHeaderBlock(int streamId) {
         try {
             // Every block changes the HPACK table, so none can be skipped.
-            Http2Headers headers = decodesHeaders ? decoder.decodeHeaders(streamId, headerBlock) : null;
+            Http2Headers headers = decoder.decodeHeaders(streamId, headerBlock);
             headerBlock.clear();
             Segment.Label label = promisedStreamId == 0 ? readHeaders(streamId, headers, headersEndStream) : null;
-            if (segmenter != null && headers != null) {
+            if (segmenter != null) {
                 ByteBuf frames = encodeHeaders(streamId, headers);
                 segmenter.takeData(getUnreadBytes());
                 // Streams must open in the order of their ids.

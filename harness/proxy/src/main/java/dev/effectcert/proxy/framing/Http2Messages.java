@@ -14,6 +14,7 @@ final class Http2Messages {
     private static final int GRPC_HEADER_BYTES = 5;
 
     private final MessageSplitter splitter;
+    private final int streamId;
     private final Request request;
     private final boolean isGrpc;
     private final Body clientBody = new Body();
@@ -22,10 +23,16 @@ final class Http2Messages {
     private boolean hasRequest;
     private boolean isError;
 
-    Http2Messages(MessageSplitter splitter, Request request, Http2Headers headers) {
+    Http2Messages(MessageSplitter splitter, int streamId, Request request, Http2Headers headers) {
+        splitter.getSegmenter(/* fromClient= */ true).addIncompleteStream(streamId);
+        this.streamId = streamId;
         this.splitter = splitter;
         this.request = request;
         isGrpc = headers.get("content-type", "").toString().startsWith("application/grpc");
+    }
+
+    Request getRequest() {
+        return request;
     }
 
     void readStatus(Http2Headers headers) {
@@ -51,9 +58,16 @@ final class Http2Messages {
     }
 
     private Segment.Label labelRequest(String content) {
-        hasRequest = true;
         unanswered = splitter.createExchange(Protocol.HTTP2, HttpShapes.computeShape(request, isGrpc ? "" : content));
-        return new Segment.Label(Kind.REQUEST, unanswered, Outcome.UNKNOWN, content);
+        // The server has acted on the earlier messages of a stream, so only the first can be rejected.
+        if (hasRequest) {
+            return new Segment.Label(Kind.REQUEST, unanswered, Outcome.UNKNOWN, content);
+        }
+        hasRequest = true;
+        Rejection rejection = splitter.getHttp2Rejections().createRejection(streamId, isGrpc);
+        request.setRejection(rejection);
+        boolean isWithheld = splitter.getSegmenter(/* fromClient= */ true).removeIncompleteStream(streamId);
+        return new Segment.Label(Kind.REQUEST, unanswered, Outcome.UNKNOWN, content, rejection, !isWithheld);
     }
 
     private Segment.Label labelResponse(String content) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class MessageSplitter {
     private final Segmenter clientSegments = new Segmenter();
     private final Segmenter serverSegments = new Segmenter();
+    private final Http2Rejections http2Rejections = new Http2Rejections();
     private final ShapeRedactor redactor;
     private int exchangeCount;
 
@@ -24,15 +25,33 @@ public final class MessageSplitter {
         return fromClient ? clientSegments : serverSegments;
     }
 
+    /** Returns the rejection that replaces {@code segment} of the client, or null if it is to be forwarded. */
+    public @Nullable Rejection findSelectedRejection(Segment segment) {
+        Rejection rejection = segment.label() == null ? null : segment.label().rejection();
+        return rejection != null && rejection.isSelected() ? rejection : http2Rejections.findDiscard(segment.data());
+    }
+
+    Http2Rejections getHttp2Rejections() {
+        return http2Rejections;
+    }
+
     Exchange createExchange(Protocol protocol, String shape) {
         exchangeCount++;
         return new Exchange(protocol, exchangeCount, exchangeCount, Shapes.limitLength(redactor.redactShape(shape)));
     }
 
     void endRequest(int unreadBytes, Request request, Exchange exchange) {
+        endRequest(unreadBytes, request, exchange, null);
+    }
+
+    void endRequest(int unreadBytes, Request request, Exchange exchange, @Nullable Rejection rejection) {
         request.setExchange(exchange);
+        request.setRejection(rejection);
+        boolean isPartlyForwarded = clientSegments.hasFlushedPart();
         clientSegments.endMessage(
-                unreadBytes, content -> new Segment.Label(Kind.REQUEST, exchange, Outcome.UNKNOWN, content));
+                unreadBytes,
+                content -> new Segment.Label(
+                        Kind.REQUEST, exchange, Outcome.UNKNOWN, content, rejection, isPartlyForwarded));
     }
 
     /** Without an {@code exchange}, the reply belongs to a handshake and is no message. */

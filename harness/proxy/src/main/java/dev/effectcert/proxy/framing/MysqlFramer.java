@@ -150,6 +150,9 @@ final class MysqlFramer implements Framer {
         } else if (closeNotice == CloseNotice.ERROR_REPLY) {
             closeNotice = CloseNotice.NONE;
         }
+        if (call != null) {
+            TransientError.findInMysql(packet).ifPresent(error -> pending.reportError(call.request(), error));
+        }
         if (call != null && call.reply().readPacket(packet)) {
             endCall(calls.remove(), exchange);
         } else if (splitter != null && exchange == null) {
@@ -159,6 +162,7 @@ final class MysqlFramer implements Framer {
 
     private void endCall(Call call, @Nullable Exchange exchange) {
         MysqlReply reply = call.reply();
+        call.request().setLeavesTransactionOpen(reply.isInTransaction());
         pending.endRequest(call.request());
         if (reply.getStatementId() != 0) {
             FramingException.require(statementsById.size() < MAX_PREPARED_STATEMENTS, "too many prepared statements");

@@ -49,6 +49,18 @@ final class PendingRequests {
         }
     }
 
+    void reportError(Request request, TransientError error) {
+        listener.onTransientError(request, error);
+    }
+
+    /** Returns when {@code request} can be rejected, in a protocol whose replies come in order. */
+    Rejection.Turn findTurn(Request request) {
+        if (request.equals(requests.peek())) {
+            return Rejection.Turn.NOW;
+        }
+        return requests.contains(request) ? Rejection.Turn.LATER : Rejection.Turn.NEVER;
+    }
+
     void endAllRequests() {
         while (!requests.isEmpty()) {
             listener.onRequestEnded(requests.remove());

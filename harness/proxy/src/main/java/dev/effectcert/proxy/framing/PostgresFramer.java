@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,7 @@ final class PostgresFramer implements Framer {
         Batch(Request request, int resultCount) {
             this.request = request;
             remainingResultCount = resultCount;
+            request.setLeavesTransactionOpen(isFlushed());
         }
 
         boolean isFlushed() {
@@ -101,7 +104,7 @@ final class PostgresFramer implements Framer {
     }
 
     /** A message is a type byte, a 32-bit length that includes itself, and a body. */
-    private abstract static class Messages extends FrameReader {
+    abstract static class Messages extends FrameReader {
         Messages() {
             super(1 + Integer.BYTES);
         }
@@ -114,6 +117,10 @@ final class PostgresFramer implements Framer {
 
     private final class ClientMessages extends Messages {
         private final PostgresStatements statements = new PostgresStatements();
+
+        /** The simple query of the current request, or the statement of each Execute. Empty without interception. */
+        private final List<byte[]> queries = new ArrayList<>();
+
         private byte[] statement = PostgresStatements.UNKNOWN;
         private int messageCount;
         private boolean isSimpleQuery;
@@ -141,11 +148,16 @@ final class PostgresFramer implements Framer {
                 case 'Q', 'F' -> { // Query, FunctionCall
                     addMessage(type == 'Q' ? PostgresStatements.readString(body) : PostgresStatements.UNKNOWN);
                     isSimpleQuery = true;
+                    addQuery();
                     endBatch(Batch.UNTIL_READY);
                 }
                 case 'P' -> addMessage(statements.readParse(body));
                 case 'B' -> addMessage(statements.readBind(body));
-                case 'D', 'E', 'C' -> addMessage(statement); // Describe, Execute, Close
+                case 'D', 'C' -> addMessage(statement); // Describe, Close
+                case 'E' -> { // Execute
+                    addMessage(statement);
+                    addQuery();
+                }
                 case 'S' -> endBatch(Batch.UNTIL_READY); // Sync
                 case 'H' -> readFlush();
                 case 'c', 'f' -> readEndOfCopy(); // CopyDone, CopyFail
@@ -167,6 +179,12 @@ final class PostgresFramer implements Framer {
             this.statement = statement;
             messageCount++;
             isSimpleQuery = false;
+        }
+
+        private void addQuery() {
+            if (splitter != null) {
+                queries.add(statement);
+            }
         }
 
         private void readFlush() {
@@ -201,14 +219,21 @@ final class PostgresFramer implements Framer {
                 if (batch.isFlushed()) {
                     transactions.setOpen(exchange, /* isOpen= */ true);
                 }
-                splitter.endRequest(getUnreadBytes(), batch.request, exchange);
+                splitter.endRequest(
+                        getUnreadBytes(),
+                        batch.request,
+                        exchange,
+                        PostgresRejection.createForQueries(
+                                queries, batch.isFlushed(), () -> pending.findTurn(batch.request)));
             }
             executingBatch = messageCount > 0 ? batch : executingBatch;
             isSkippingToSync = false;
             messageCount = 0;
+            queries.clear();
         }
 
         private void endControl() {
+            queries.clear();
             if (splitter != null) {
                 splitter.endClientControl(getUnreadBytes());
             }
@@ -240,7 +265,7 @@ final class PostgresFramer implements Framer {
             isInReply = true;
             switch (type) {
                 case 'Z' -> readReadyForQuery(/* isIdle= */ body.readByte() == 'I');
-                case 'E' -> readError();
+                case 'E' -> readError(body);
                 case 'D' -> outcome = Outcome.ROWS; // DataRow
                 case 'C', 's' -> { // CommandComplete, PortalSuspended
                     hasExecuted = true;
@@ -279,6 +304,7 @@ final class PostgresFramer implements Framer {
             closeNotice = closeNotice == CloseNotice.ERROR_REPLY ? CloseNotice.NONE : closeNotice;
             hasCommit |= hasExecuted && isIdle;
             hasExecuted = false;
+            batches.getFirst().request.setLeavesTransactionOpen(!isIdle);
             Exchange exchange = batches.getFirst().request.getExchange();
             if (transactions != null && exchange != null && batches.size() == 1) {
                 transactions.setOpen(exchange, !isIdle);
@@ -286,7 +312,12 @@ final class PostgresFramer implements Framer {
             endReply();
         }
 
-        private void readError() {
+        private void readError(ByteBuf fields) {
+            // An error that ends the connection has the record of that end.
+            if (!FatalErrors.matchesPostgres(fields)) {
+                TransientError.findInPostgres(fields)
+                        .ifPresent(error -> pending.reportError(batches.getFirst().request, error));
+            }
             hasExecuted = false;
             outcome = Outcome.ERROR;
             while (!batches.isEmpty() && batches.getFirst().isFlushed()) {

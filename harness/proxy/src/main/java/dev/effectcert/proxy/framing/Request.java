@@ -11,6 +11,8 @@ public final class Request {
     private volatile byte[] text;
     private volatile ShapeRedactor redactor = ShapeRedactor.NONE;
     private @Nullable Exchange exchange;
+    private @Nullable Rejection rejection;
+    private boolean leavesTransactionOpen;
 
     Request(UnaryOperator<String> shapeFunction, byte[] text) {
         this(shapeFunction, text, /* isFramed= */ true);
@@ -26,6 +28,29 @@ public final class Request {
     public String computeShape() {
         return Shapes.limitLength(
                 redactor.redactShape(shapeFunction.apply(new String(text, StandardCharsets.ISO_8859_1))));
+    }
+
+    /** Returns the shape of the message if the request was intercepted as one, which says more than {@link #computeShape}. */
+    public String computeMessageShape() {
+        return exchange == null ? computeShape() : exchange.shape();
+    }
+
+    /** Returns whether an experiment answers the request in place of the server. */
+    public boolean isRejected() {
+        return rejection != null && rejection.isSelected();
+    }
+
+    /** Returns, once the request has ended, whether its connection was then in an SQL transaction. */
+    public boolean leavesTransactionOpen() {
+        return leavesTransactionOpen;
+    }
+
+    void setLeavesTransactionOpen(boolean leavesTransactionOpen) {
+        this.leavesTransactionOpen = leavesTransactionOpen;
+    }
+
+    void setRejection(@Nullable Rejection rejection) {
+        this.rejection = rejection;
     }
 
     /** Returns whether the protocol requires a reply. Otherwise the client may not be waiting at all. */

@@ -9,6 +9,9 @@ public interface RequestListener {
     /** Called once for each started request, when its reply has been read or its connection has ended. */
     default void onRequestEnded(Request request) {}
 
+    /** Called when {@code error} answers {@code request}, before that request ends. */
+    default void onTransientError(Request request, TransientError error) {}
+
     /** Called when the connection begins TLS or GSSAPI encryption. */
     default void onEncrypted() {}
 }

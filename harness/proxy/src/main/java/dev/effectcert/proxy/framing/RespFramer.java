@@ -1,5 +1,6 @@
 package dev.effectcert.proxy.framing;
 
+import dev.effectcert.proxy.message.Message.Outcome;
 import dev.effectcert.proxy.message.Protocol;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Frames RESP2 and RESP3, the protocols of Redis. Replies answer commands in order. */
 final class RespFramer implements Framer {
     private static final Set<String> MESSAGE_KINDS = Set.of("MESSAGE", "PMESSAGE", "SMESSAGE");
-    private static final String SUBSCRIPTION_SUFFIX = "SUBSCRIBE";
+    static final String SUBSCRIPTION_SUFFIX = "SUBSCRIBE";
     /** Beside the subscription commands, RESP2 allows a subscribed client only these. */
     private static final Set<String> SUBSCRIBER_COMMANDS = Set.of("PING", "QUIT", "RESET");
 
@@ -71,7 +72,8 @@ final class RespFramer implements Framer {
         hasSubscribed |= name.endsWith(SUBSCRIPTION_SUFFIX);
         Request request = new Request(Shapes::removeIds, name.getBytes(StandardCharsets.ISO_8859_1));
         // The server answers nothing that follows QUIT.
-        if (updateReplyMode(name, command) && closeNotice != CloseNotice.BY_CLIENT) {
+        boolean isAnswered = updateReplyMode(name, command) && closeNotice != CloseNotice.BY_CLIENT;
+        if (isAnswered) {
             unanswered.add(pending.startRequest(request));
         }
         closeNotice = name.equals("QUIT") ? closeNotice.combineWith(CloseNotice.BY_CLIENT) : closeNotice;
@@ -80,7 +82,11 @@ final class RespFramer implements Framer {
             if (shape == null) {
                 splitter.getSegmenter(/* fromClient= */ true).endPart(command.unreadBytes());
             } else {
-                splitter.endRequest(command.unreadBytes(), request, splitter.createExchange(Protocol.RESP, shape));
+                splitter.endRequest(
+                        command.unreadBytes(),
+                        request,
+                        splitter.createExchange(Protocol.RESP, shape),
+                        isAnswered ? RespRejection.createForCommand(name, () -> pending.findTurn(request)) : null);
             }
         }
     }
@@ -105,8 +111,13 @@ final class RespFramer implements Framer {
     private void readReply(RespReader.Value reply) {
         isResp3 |= reply.type() == RespReader.PUSH;
         Request request = isUnsolicited(reply) ? null : unanswered.poll();
+        if (reply.outcome() == Outcome.ERROR) {
+            closeNotice = FatalErrors.matchesResp(reply.error()) ? CloseNotice.ERROR_REPLY : closeNotice;
+            if (request != null) {
+                TransientError.findInResp(reply.error()).ifPresent(error -> pending.reportError(request, error));
+            }
+        }
         pending.endRequest(request);
-        closeNotice = reply.isFatalError() ? CloseNotice.ERROR_REPLY : closeNotice;
         if (splitter == null) {
             return;
         }

@@ -21,9 +21,10 @@ final class RespReader {
      *
      * @param strings prefixes of its first bulk strings
      * @param outcome {@code NONE} if all of its elements are null, empty, false or 0
+     * @param error the start of its line if it is an error, and otherwise empty
      * @param unreadBytes how many bytes of the data follow it
      */
-    record Value(byte type, List<String> strings, Outcome outcome, boolean isFatalError, int unreadBytes) {
+    record Value(byte type, List<String> strings, Outcome outcome, String error, int unreadBytes) {
         String getKeyword(int index) {
             return index < strings.size() ? strings.get(index).toUpperCase(Locale.ROOT) : "";
         }
@@ -128,7 +129,7 @@ final class RespReader {
                     topLevelType,
                     strings,
                     isError ? Outcome.ERROR : outcome,
-                    isError && FatalErrors.matchesResp(line),
+                    isError ? line.toString() : "",
                     unreadBytes));
         }
     }

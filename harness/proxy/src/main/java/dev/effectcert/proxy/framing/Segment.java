@@ -18,6 +18,22 @@ public record Segment(ByteBuf data, int streamId, @Nullable Label label, List<Re
     /** No later segment may overtake one of this stream. */
     public static final int CONNECTION_STREAM_ID = 0;
 
-    /** Describes a complete message. {@code content} is its whole payload in ISO 8859-1. */
-    public record Label(Kind kind, Exchange exchange, Outcome outcome, String content) {}
+    /**
+     * Describes a complete message.
+     *
+     * @param content its whole payload in ISO 8859-1
+     * @param rejection null unless it is a request that a store can fail
+     * @param isPartlyForwarded whether its receiver already has a part that no rejection can undo
+     */
+    public record Label(
+            Kind kind,
+            Exchange exchange,
+            Outcome outcome,
+            String content,
+            @Nullable Rejection rejection,
+            boolean isPartlyForwarded) {
+        Label(Kind kind, Exchange exchange, Outcome outcome, String content) {
+            this(kind, exchange, outcome, content, null, false);
+        }
+    }
 }

@@ -5,8 +5,10 @@ import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,13 @@ public final class Segmenter {
     /** The requests that have started since the last segment. */
     private final List<Request> startedRequests = new ArrayList<>();
 
+    /** All segments wait for the first messages of these HTTP/2 streams, so that such a stream can be rejected whole. */
+    private final Set<Integer> incompleteStreamIds = new HashSet<>();
+
     private boolean requiresWholeFrames;
+
+    /** Whether the last segment ended at no boundary that a framer reported. */
+    private boolean hasFlushedPart;
 
     /** Must be called with each read before the framer sees it. */
     void appendData(ByteBuf data) {
@@ -38,12 +46,44 @@ public final class Segmenter {
     }
 
     public @Nullable Segment pollSegment() {
-        return segments.poll();
+        return incompleteStreamIds.isEmpty() ? segments.poll() : null;
     }
 
     /** Returns how many bytes of an incomplete message may be forwarded ahead of its end. */
     public int countFlushableBytes() {
-        return requiresWholeFrames ? 0 : buffered.readableBytes();
+        return requiresWholeFrames
+                ? segments.stream()
+                        .filter(_ -> !incompleteStreamIds.isEmpty())
+                        .mapToInt(segment -> segment.data().readableBytes())
+                        .sum()
+                : buffered.readableBytes();
+    }
+
+    /** Makes the bytes of {@link #countFlushableBytes} available as segments. */
+    public void flushPart() {
+        incompleteStreamIds.clear();
+        if (!requiresWholeFrames && buffered.isReadable()) {
+            endPart(0);
+            hasFlushedPart = true;
+        }
+    }
+
+    /** Returns whether the data so far ends at a boundary, where the proxy can insert a message of its own. */
+    public boolean isBetweenFrames() {
+        return !buffered.isReadable() && !hasFlushedPart;
+    }
+
+    boolean hasFlushedPart() {
+        return hasFlushedPart;
+    }
+
+    void addIncompleteStream(int streamId) {
+        incompleteStreamIds.add(streamId);
+    }
+
+    /** Returns false if segments of the stream have been flushed. */
+    boolean removeIncompleteStream(int streamId) {
+        return incompleteStreamIds.remove(streamId);
     }
 
     /** Makes a segment of the incomplete message. Its last segment will still describe all of it. */
@@ -54,6 +94,7 @@ public final class Segmenter {
     /** Frames of different streams can be reordered, so none may be split. */
     void setRequiresWholeFrames(boolean requiresWholeFrames) {
         this.requiresWholeFrames = requiresWholeFrames;
+        incompleteStreamIds.clear();
     }
 
     void endMessage(int unreadBytes, Function<String, Segment.Label> contentLabeler) {
@@ -69,6 +110,7 @@ public final class Segmenter {
 
     /** Removes the bytes up to a boundary. The caller must add them, or their replacement, as a segment. */
     ByteBuf takeData(int unreadBytes) {
+        hasFlushedPart = false;
         // A framer may be given bytes again that became segments before its protocol was detected.
         return Unpooled.copiedBuffer(buffered.readSlice(Math.max(0, buffered.readableBytes() - unreadBytes)));
     }

@@ -46,6 +46,12 @@ public final class ShapeRedactor {
             }
 
             @Override
+            public void onTransientError(Request request, TransientError error) {
+                request.setRedactor(ShapeRedactor.this);
+                listener.onTransientError(request, error);
+            }
+
+            @Override
             public void onEncrypted() {
                 listener.onEncrypted();
             }

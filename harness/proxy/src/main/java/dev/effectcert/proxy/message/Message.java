@@ -31,7 +31,8 @@ public record Message(
         Outcome outcome,
         long arrivalTimeNs,
         boolean isBlocked,
-        String content) {
+        String content,
+        Rejectability rejectability) {
     public static final String PEER_TARGET = "peer";
 
     /** Creates a message between a host and a service. */
@@ -63,7 +64,8 @@ public record Message(
                 outcome,
                 arrivalTimeNs,
                 isBlocked,
-                content);
+                content,
+                Rejectability.NEVER);
     }
 
     public enum Kind {

@@ -10,7 +10,9 @@ public interface MessageInterceptor {
         /** Holds the message until it is released, with what follows it on its connection or HTTP/2 stream. */
         HOLD,
         /** Discards the message and all that is held on its connection, and resets both ends. */
-        RESET
+        RESET,
+        /** Answers a {@link Rejectability#REJECTABLE} request with the store's transient error. Any other message passes. */
+        REJECT
     }
 
     /**

@@ -7,6 +7,7 @@ import dev.effectcert.proxy.ConnectionObserver;
 import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.LinkTarget;
 import dev.effectcert.proxy.framing.Request;
+import dev.effectcert.proxy.framing.TransientError;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -20,6 +21,7 @@ final class ConnectionMonitor implements ConnectionObserver {
     private final LinkTarget target;
     private final WorkflowIdScanner outgoingScanner;
     private final WorkflowIdScanner incomingScanner;
+    private final ErrorReplyMonitor errors = new ErrorReplyMonitor();
     /** Those of the unanswered requests, oldest first. */
     private final SequencedMap<Request, Long> startTimesNs = new LinkedHashMap<>();
 
@@ -39,8 +41,8 @@ final class ConnectionMonitor implements ConnectionObserver {
         this.host = host;
         this.kind = kind;
         this.target = target;
-        outgoingScanner = new WorkflowIdScanner(workflow -> host.bounds.noteMessage(workflow, lastOutgoingNs));
-        incomingScanner = new WorkflowIdScanner(workflow -> host.bounds.noteMessage(workflow, findEarliestGrantNs()));
+        outgoingScanner = new WorkflowIdScanner(workflow -> noteWorkflow(workflow, lastOutgoingNs));
+        incomingScanner = new WorkflowIdScanner(workflow -> noteWorkflow(workflow, findEarliestGrantNs()));
         openedNs = host.getTimeNs();
         lastOutgoingNs = openedNs;
         lastIncomingNs = openedNs;
@@ -74,10 +76,20 @@ final class ConnectionMonitor implements ConnectionObserver {
 
     @Override
     public void onRequestEnded(Request request) {
-        startTimesNs.remove(request);
+        long startNs = Objects.requireNonNullElse(startTimesNs.remove(request), lastOutgoingNs);
+        errors.noteReply(request, startNs, !startTimesNs.isEmpty());
         lastReplyNs = host.getTimeNs();
         if (kind != LinkKind.CLAIM) {
             host.delays.onRequestEnded(request);
+        }
+    }
+
+    @Override
+    public void onTransientError(Request request, TransientError error) {
+        // A claim link carries no renewal and no completion write, and its errors are mostly those of losing racers.
+        if (kind == LinkKind.SERVICE || request.isRejected()) {
+            host.recordError(
+                    errors.describeError(target.toNodeId(), request, error, host.getTimeNs()), request.isRejected());
         }
     }
 
@@ -129,6 +141,11 @@ final class ConnectionMonitor implements ConnectionObserver {
                         classifier.findRequestState(),
                         request == null ? "" : request.computeShape(),
                         host.getTimeNs() - openedNs));
+    }
+
+    private void noteWorkflow(long workflow, long earliestGrantNs) {
+        host.bounds.noteMessage(workflow, earliestGrantNs);
+        errors.noteWorkflow(workflow);
     }
 
     /** A grant precedes the message that reports it, but not the request for it. A push has only earlier traffic. */

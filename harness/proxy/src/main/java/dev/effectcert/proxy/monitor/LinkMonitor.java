@@ -6,6 +6,9 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.StoreErrorEvent.ErrorReply;
+import dev.effectcert.evidence.event.StoreErrorEvent.RequestFailed;
+import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.proxy.ConnectionObserver;
 import dev.effectcert.proxy.LinkKind;
@@ -13,8 +16,10 @@ import dev.effectcert.proxy.LinkObserver;
 import dev.effectcert.proxy.LinkTarget;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -36,6 +41,9 @@ public final class LinkMonitor implements LinkObserver {
 
     /** Confined to the event loop. */
     private final Set<NodeId> encryptedTargets = new HashSet<>();
+
+    /** By whether it was a conflict, the last recorded error that named no workflow. Confined to the event loop. */
+    private final Map<Boolean, Long> anonymousErrorTimesNs = new HashMap<>();
 
     private volatile boolean isStopped;
 
@@ -106,6 +114,20 @@ public final class LinkMonitor implements LinkObserver {
             unreplacedResets.add(new Link(kind, end.target()));
         }
         recorder.recordEvent(end);
+    }
+
+    void recordError(ErrorReply reply, boolean isRejected) {
+        // The polls of all executors may fail at once, and be repeated without a delay.
+        if (!isRejected && reply.workflow() == null) {
+            Long previousNs = anonymousErrorTimesNs.get(reply.conflict());
+            if (previousNs != null && isRecent(previousNs)) {
+                return;
+            }
+            anonymousErrorTimesNs.put(reply.conflict(), getTimeNs());
+        }
+        if (!isStopped) {
+            recorder.recordEvent(isRejected ? new RequestRejected(sender, reply) : new RequestFailed(sender, reply));
+        }
     }
 
     void recordEncryption(NodeId target) {

@@ -72,6 +72,7 @@ class Http2HeaderTableTest {
         var _ = fromClient ? framer.readClientData(data) : framer.readServerData(data);
         ByteBuf output = Unpooled.buffer();
         Segmenter segmenter = splitter.getSegmenter(fromClient);
+        segmenter.flushPart();
         for (Segment segment = segmenter.pollSegment(); segment != null; segment = segmenter.pollSegment()) {
             output.writeBytes(segment.data());
         }

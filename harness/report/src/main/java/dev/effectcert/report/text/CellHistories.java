@@ -20,6 +20,7 @@ import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.StoreErrorEvent;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.Plan;
@@ -149,7 +150,7 @@ public final class CellHistories {
             case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _ -> false;
             case ConnectionClosed _ -> true;
             case ConnectionEnded end -> end.initiator() == Initiator.TARGET && end.requestState() != RequestState.IDLE;
-            case FaultEvent _, HostEvent _, ExperimentEvent _, AgentStalled _ -> true;
+            case FaultEvent _, HostEvent _, StoreErrorEvent _, ExperimentEvent _, AgentStalled _ -> true;
             default -> false;
         };
     }

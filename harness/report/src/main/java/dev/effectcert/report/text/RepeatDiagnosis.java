@@ -9,6 +9,7 @@ import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.StoreErrorEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
@@ -209,6 +210,7 @@ final class RepeatDiagnosis {
             return Optional.of(LikelyCause.SHARED_RENEWAL_ENDED);
         }
         int failureIndex = history.findLastIndex(event -> event.getEvent() instanceof ConnectionsReset
+                || event.getEvent() instanceof StoreErrorEvent
                 || (event.getEvent() instanceof ConnectionEnded end && end.requestState() != RequestState.IDLE)
                 || history.startsFault(event, Fault.Kind.LOST_REPLY, Fault.Kind.RESET));
         return failureIndex < 0 ? Optional.empty() : Optional.of(LikelyCause.STORE_ERROR_MISHANDLED);

@@ -29,6 +29,7 @@ import dev.effectcert.evidence.event.LinkEvent;
 import dev.effectcert.evidence.event.MemberEvent;
 import dev.effectcert.evidence.event.RetiredEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.StoreErrorEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
@@ -146,6 +147,7 @@ public final class StepDescriber {
             case FaultEvent fault -> faults.describeFault(fault);
             case LinkEvent link -> LinkDescriber.describeLink(link);
             case MemberEvent member -> faults.describeMemberEvent(member);
+            case StoreErrorEvent error -> StoreErrorDescriber.describeError(error);
             case RetiredEvent retired -> LinkDescriber.describeRetired(retired);
             case HostEvent host -> FaultDescriber.describeHost(host);
             case WorkflowSubmitted submitted ->

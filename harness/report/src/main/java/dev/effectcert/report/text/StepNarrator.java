@@ -18,6 +18,8 @@ import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.StoreErrorEvent.RejectionsEnded;
+import dev.effectcert.evidence.event.StoreErrorEvent.SingleError;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
@@ -46,6 +48,7 @@ public final class StepNarrator {
     private final Set<String> deliveredExecutions = new HashSet<>();
     private final Set<Sender> senders = new HashSet<>();
     private long lastStartNs;
+    private final Set<Sender> failedSenders = new HashSet<>();
     private int submissionCount;
 
     private record Clause(List<Integer> hosts, String text) {}
@@ -137,6 +140,13 @@ public final class StepNarrator {
             case ServiceExited exit -> "service " + exit.service() + " exited by itself";
             case ClocksShifted shift -> FaultDescriber.describeShift(shift);
             case ConnectionsReset _ -> "had a connection reset";
+            case SingleError error
+            when failedSenders.add(error.sender()) ->
+                "had its request %s answered with the error %s"
+                        .formatted(
+                                Messages.quoteId(error.reply().request()),
+                                error.reply().code());
+            case RejectionsEnded end -> "got errors for " + Formats.formatApproximate(end.durationNs());
             case MessageHeld held
             when isLong(held.durationNs()) ->
                 "had %s %s delayed for %s"

@@ -10,6 +10,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.verdict.Finding;
@@ -38,7 +39,12 @@ record CellAgentFindings(
             ActionKind.STOP_HOST_BEFORE_ACK,
             ActionKind.HOLD_INCOMING_TRAFFIC);
     private static final Set<Class<?>> LOSS_RECORDS = Set.of(
-            FaultLanded.class, MessageHeld.class, ConnectionsReset.class, AckAnomaly.class, AttemptRefused.class);
+            FaultLanded.class,
+            MessageHeld.class,
+            ConnectionsReset.class,
+            AckAnomaly.class,
+            AttemptRefused.class,
+            RequestRejected.class);
 
     /** Returns empty for a finding that is discarded. Its experiment is repeated, because this attempt does not count. */
     Optional<Finding> resolveFinding(Requirement requirement, Finding finding) {

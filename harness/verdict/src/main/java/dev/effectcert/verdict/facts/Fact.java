@@ -72,6 +72,7 @@ public record Fact(
         MEMBER_LINK_HOLD(Category.UNREACHABLE, PROVEN, "links between members that the harness held for %s"),
         /** One framed request, which is normally answered at once, waited for all of {@code takeoverTimeout}. */
         SLOW_STORE(Category.UNREACHABLE, PROVEN, "a request that a service left unanswered for %s"),
+        REJECTION_HOLD(Category.UNREACHABLE, PROVEN, "requests that the harness answered with errors for %s"),
         AGENT_STALL(Category.UNREACHABLE, POSSIBLE, "a stall of the lab's agent of %s"),
         DISK_STALL(Category.UNREACHABLE, POSSIBLE, "a stall of the lab's disk of %s"),
         HOST_STALL(Category.UNREACHABLE, POSSIBLE, "%s without any traffic from the host"),
@@ -93,6 +94,10 @@ public record Fact(
         CLOSED_HOLD(Category.CONNECTION_END, PROVEN, "a connection that was closed while the harness held its traffic"),
         /** The peer knew the workflow, and a request of the executor to it failed. */
         PEER_EXIT(Category.CONNECTION_END, PROVEN, "the exit of a peer"),
+        DISCARDED_CONNECTION(
+                Category.CONNECTION_END,
+                PROVEN,
+                "a connection that it closed after an error that the harness had sent"),
         UNRELATED_PEER_EXIT(Category.CONNECTION_END, POSSIBLE, "the exit of a peer"),
         CLOSED_CONNECTION(
                 Category.CONNECTION_END, POSSIBLE, "a closed connection that is not known to have held the step"),
@@ -109,6 +114,10 @@ public record Fact(
         SLOW_STEP(Category.CONDITION, PROVEN, "the declared stepTimeout"),
         /** A request that waits for work. It disturbs nothing, but its reply can grant a step to a paused host. */
         LONG_POLL(Category.CONDITION, PROVEN, "a long poll whose reply may have been late"),
+        /** It followed the execution's effect, or aborted a transaction that was open at the execution's start. */
+        STORE_ERROR(Category.CONDITION, PROVEN, "an error of the store"),
+        /** As {@link #STORE_ERROR}, but of a request that named no workflow; or any error of an unavailable store. */
+        UNATTRIBUTED_ERROR(Category.CONDITION, POSSIBLE, "an error of the store that is not known to concern the step"),
         CLOCK_SKEW(Category.CONDITION, PROVEN, "a wall clock that the harness had skewed"),
         /** From the first idle connection that a fault ended, for as long as the process lives. */
         STALE_POOL(
@@ -133,7 +142,11 @@ public record Fact(
         }
 
         public boolean isHeldMessage() {
-            return this == MESSAGE_HOLD || this == CLAIM_REQUEST_HOLD || this == POLL_HOLD || this == LINK_HOLD;
+            return this == MESSAGE_HOLD
+                    || this == CLAIM_REQUEST_HOLD
+                    || this == POLL_HOLD
+                    || this == LINK_HOLD
+                    || this == REJECTION_HOLD;
         }
 
         /** Returns whether this kind provably keeps an executor from being served by its store. */

@@ -13,6 +13,7 @@ import dev.effectcert.verdict.facts.ClaimRequests;
 import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFacts;
+import dev.effectcert.verdict.facts.StoreErrorFacts;
 import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Incarnations;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -34,6 +35,7 @@ public record RunHistory(
         Incarnations incarnations,
         ProcessFacts processFacts,
         LinkFacts linkFacts,
+        StoreErrorFacts storeErrorFacts,
         ConnectionFacts connectionFacts) {
 
     /** Reads all streams in parallel. */
@@ -65,6 +67,7 @@ public record RunHistory(
                 new Incarnations(run, plan, log),
                 processFacts,
                 linkFacts,
+                new StoreErrorFacts(plan, log),
                 new ConnectionFacts(plan, log, clocks, processFacts, linkFacts, streams.getServingMembers()));
     }
 

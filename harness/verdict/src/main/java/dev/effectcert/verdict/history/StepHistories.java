@@ -19,6 +19,7 @@ import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.StoreErrorEvent;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.Fault;
@@ -30,6 +31,7 @@ import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFacts;
 import dev.effectcert.verdict.facts.ServingMembers;
+import dev.effectcert.verdict.facts.StoreErrorFacts;
 import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
@@ -58,6 +60,7 @@ public final class StepHistories {
     private final Clocks clocks;
     private final ProcessFacts facts;
     private final LinkFacts links;
+    private final StoreErrorFacts storeErrors;
     private final ConnectionFacts connections;
     private final Map<RecordId, EvidenceRecord> recordsById = new HashMap<>();
     private final Map<Integer, List<EvidenceRecord>> recordsByStep = new HashMap<>();
@@ -70,6 +73,7 @@ public final class StepHistories {
         clocks = new Clocks(log.listEvents(ClockMarker.class));
         facts = new ProcessFacts(plan, log, Set.of());
         links = new LinkFacts(plan, log, facts);
+        storeErrors = new StoreErrorFacts(plan, log);
         connections = new ConnectionFacts(plan, log, clocks, facts, links, new ServingMembers(plan));
         for (EvidenceRecord record : records) {
             int step = record.getStep();
@@ -110,6 +114,7 @@ public final class StepHistories {
                                         FaultEvent.class,
                                         HostEvent.class,
                                         LinkEvent.class,
+                                        StoreErrorEvent.class,
                                         ClockMarker.class,
                                         AgentStalled.class,
                                         DiskStalled.class,
@@ -173,6 +178,7 @@ public final class StepHistories {
         return Stream.of(
                         facts.streamForHost(sender.host(), agent),
                         links.streamForSender(sender),
+                        storeErrors.streamForSender(sender),
                         connections.streamDoubts(sender, TimeRange.UNBOUNDED, TimeRange.INFINITY_NS))
                 .flatMap(source -> source);
     }

@@ -10,6 +10,7 @@ import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.facts.Certainty;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
+import dev.effectcert.verdict.facts.StoreErrorFacts;
 import dev.effectcert.verdict.facts.Tolerances;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
@@ -67,6 +68,7 @@ final class FactSelector {
         claims.forEach(selector);
         history.linkFacts().forEachOfSender(executor, window, selector);
         history.connectionFacts().streamDoubts(executor, window, startNs).forEach(selector);
+        streamStoreErrors(executor, claimNs, activity, window.maxNs()).forEach(selector);
         if (premises.dependsOnClocks()) {
             history.processFacts().streamClockSkews().forEach(selector);
         }
@@ -84,6 +86,24 @@ final class FactSelector {
                     .forEach(refusal -> addFact(refusal, agent, window, selected));
         }
         return selected;
+    }
+
+    private Stream<Fact> streamStoreErrors(Sender executor, long claimNs, Activity activity, long endNs) {
+        StoreErrorFacts errors = history.storeErrorFacts();
+        int workflow = history.plan().getWorkflowOfStep(step.getStep()).index();
+        return Stream.concat(
+                Stream.concat(
+                        errors.streamHostFacts(executor),
+                        errors.streamUnavailability(executor, new TimeRange(claimNs, endNs), activity.startNs())),
+                activity.hasAttempts()
+                        ? errors.streamExecutionErrors(
+                                executor,
+                                workflow,
+                                activity.startNs(),
+                                activity.attemptTimesNs().getFirst(),
+                                endNs)
+                        : errors.streamAbandonmentErrors(
+                                executor, workflow, new TimeRange(claimNs, activity.startNs())));
     }
 
     /** An execution that began under its lease, after its host had reconnected, cannot have been lost by the reset. */

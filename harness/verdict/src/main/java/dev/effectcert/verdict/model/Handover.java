@@ -121,11 +121,13 @@ record Handover(
         return Math.max(releaseNs, owner.claim().dueNs());
     }
 
+    /** A client backs off after errors as it does after a failed connection. */
     private boolean mayBeReconnecting(long releaseNs) {
         return owner.facts().stream()
                 .filter(cause -> cause.kind().getCategory() == Category.OUTAGE
                         || cause.kind().getCategory() == Category.CONNECTION_END
-                        || cause.kind() == Kind.SURVIVED_RESET)
+                        || cause.kind() == Kind.SURVIVED_RESET
+                        || cause.kind() == Kind.REJECTION_HOLD)
                 .filter(cause -> claimNs <= cause.getStartNs()
                         && cause.getStartNs() <= releaseNs + timeouts().stallNs())
                 .anyMatch(cause ->

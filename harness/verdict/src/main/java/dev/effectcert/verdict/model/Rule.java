@@ -12,6 +12,7 @@ public enum Rule {
     FAILED_ATTEMPT("its delivery"),
     CONNECTION_END("the step"),
     SERVICE_OUTAGE("the step"),
+    STORE_ERROR("a request"),
     COMPLETION_WRITE("its completion write"),
     CLOCK_SKEW("its lease"),
     LATE_RENEWAL("its lease"),

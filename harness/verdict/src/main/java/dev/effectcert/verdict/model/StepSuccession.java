@@ -26,6 +26,7 @@ final class StepSuccession implements Matcher.Succession<Ownership, Chain> {
             ClockSkewRule::streamLosses,
             FailedAttemptRule::streamLosses,
             ConnectionEndRule::streamLosses,
+            StoreErrorRule::streamLosses,
             LateRenewalRule::streamLosses,
             CompletionWriteRule::streamLosses,
             StalePoolRule::streamLosses);

@@ -1,0 +1,12 @@
+# After an error reply to the completion write, the owner reads back whether the step is recorded. It is correct.
+name: effectively-once-read-back
+guarantee: effectively-once
+files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
+capabilities: [parallel-branches]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    read-back]
+  executors: 16
+services:
+  - {name: store, command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@store.args"], claimLink: true}

@@ -1,0 +1,76 @@
+package dev.effectcert.plan.experiment;
+
+import static dev.effectcert.plan.experiment.Release.AT_ONCE;
+import static dev.effectcert.plan.experiment.Release.PAST_TIMEOUTS;
+
+import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Lists the experiments in which the store answers with errors, and those that end with a graceful stop of every host. */
+final class StoreErrorEnumerator {
+    /** Shutdown code may requeue what an ignored error has left marked as running. */
+    private static final Injection FINAL_STOP = new Injection(Point.COMPLETION, ActionKind.STOP_ALL_HOSTS, AT_ONCE);
+
+    private StoreErrorEnumerator() {}
+
+    /** Lists those of the fault-free workflow of two steps. */
+    static Stream<Experiment> streamExperiments(Manifest manifest, Trace trace) {
+        if (!trace.base().equals(Enumerator.createExperiment(WorkflowShape.TWO_STEPS))) {
+            return Stream.empty();
+        }
+        Stream<List<Injection>> errors = Stream.concat(streamRequestErrors(manifest, trace), streamOutages(manifest))
+                .flatMap(error -> Stream.of(List.of(error), List.of(error, FINAL_STOP)));
+        return Stream.of(Stream.of(List.of(FINAL_STOP)), errors, streamLaterTakeovers(manifest, trace))
+                .flatMap(sequences -> sequences)
+                .map(trace.base()::withInjections);
+    }
+
+    /** Lists one error at each request of a recovery, of parallel branches, and of a retry, a timer, a signal or a tick. */
+    static Stream<Experiment> streamOptionalExperiments(Manifest manifest, Trace trace) {
+        Experiment base = trace.base();
+        boolean hasOwnRequests = !base.injections().isEmpty()
+                || base.workflow().branched()
+                || base.workflow().waitKind() != null;
+        return streamRequests(manifest, trace)
+                .filter(_ -> hasOwnRequests)
+                .map(point ->
+                        base.withInjections(Stream.concat(base.injections().stream(), Stream.of(rejectOnce(point)))
+                                .toList()));
+    }
+
+    private static Stream<Injection> streamRequestErrors(Manifest manifest, Trace trace) {
+        return streamRequests(manifest, trace)
+                .flatMap(point -> Stream.of(
+                        rejectOnce(point), new Injection(point, ActionKind.REJECT_EQUAL_REQUESTS, PAST_TIMEOUTS)));
+    }
+
+    /** These also reach the heartbeats that an idle host sends too, which are no points. */
+    private static Stream<Injection> streamOutages(Manifest manifest) {
+        return WorkflowShape.TWO_STEPS.listTestedSteps().stream()
+                .filter(_ -> !manifest.services().isEmpty())
+                .flatMap(step -> Stream.of(Point.atStep(Kind.GATE, step), Point.atStep(Kind.EFFECT, step)))
+                .map(point -> new Injection(point, ActionKind.REJECT_ALL_REQUESTS, PAST_TIMEOUTS));
+    }
+
+    /** An ignored error can end a host's renewals or lose a checkpoint. A slow step shows the former, and a takeover the latter. */
+    private static Stream<List<Injection>> streamLaterTakeovers(Manifest manifest, Trace trace) {
+        return streamRequests(manifest, trace)
+                .filter(point -> point.computeLatestGate() <= 0)
+                .map(point -> List.of(
+                        rejectOnce(point),
+                        new Injection(Point.atStep(Kind.GATE, 1), ActionKind.HOLD_STEP, PAST_TIMEOUTS),
+                        Enumerator.createCrash(manifest, Point.atStep(Kind.EFFECT, 1))));
+    }
+
+    private static Stream<Point> streamRequests(Manifest manifest, Trace trace) {
+        return trace.points().stream()
+                .filter(point ->
+                        point.kind() == Kind.REQUEST && !manifest.services().isEmpty());
+    }
+
+    private static Injection rejectOnce(Point point) {
+        return new Injection(point, ActionKind.REJECT_REQUEST, AT_ONCE);
+    }
+}
