@@ -12,6 +12,7 @@ import { GatewayClient, serveHost } from "./effectcert.js";
 const WORKFLOW_NAME = "steps";
 const STATUS_NOT_READY = 470;
 const READINESS_DELAY_MS = 100;
+const READINESS_KEY_COUNT = 8;
 
 // The SDK calls Promise.withResolvers, which Node.js 20 lacks.
 Promise.withResolvers ??= () => {
@@ -106,13 +107,15 @@ function serveEndpoint() {
   });
 }
 
-async function isWorkflowRegistered() {
+/** The cluster is ready once it knows the workflow, and the partitions of a sample of keys have leaders. */
+async function isClusterReady() {
   const { body } = await ingress.sendRequest("/restate/health", []);
+  await Promise.all(Array.from({ length: READINESS_KEY_COUNT }, (_, index) => ingress.getStatus(`readiness-${index}`)));
   return JSON.parse(body).services.includes(WORKFLOW_NAME);
 }
 
 serveEndpoint();
-while (!(await isWorkflowRegistered().catch(() => false))) {
+while (!(await isClusterReady().catch(() => false))) {
   await sleep(READINESS_DELAY_MS);
 }
 serveHost({

@@ -23,8 +23,10 @@ class VariantManifestsTest {
             Manifest manifest = Manifests.load(Path.of(name + ".yaml"));
             List<String> command = manifest.host().command();
             assertThat(manifest.name()).isEqualTo(name);
-            command.subList(command.indexOf(VariantHost.class.getName()) + 1, command.size())
-                    .forEach(VariantHost::getFactory);
+            if (!command.contains(PushHost.class.getName())) {
+                command.subList(command.indexOf(VariantHost.class.getName()) + 1, command.size())
+                        .forEach(VariantHost::getFactory);
+            }
             assertThat(manifest.timings().ackTimeout()).isEqualTo(HostContext.ACK_TIMEOUT);
             assertThat(manifest.timings().takeoverTimeout())
                     .isEqualTo(

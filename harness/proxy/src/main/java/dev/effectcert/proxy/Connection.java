@@ -132,7 +132,8 @@ final class Connection {
             boolean hasLostMessage = hasDroppedMessage
                     || (cause != Cause.SERVER && replies.hasWaitingData())
                     || (cause != Cause.CLIENT && requests.hasWaitingData());
-            observer.onEnded(new ConnectionEnd(cause, framer.getCloseNotice(), framer.isFramed(), hasLostMessage));
+            observer.onEnded(new ConnectionEnd(
+                    cause, framer.getCloseNotice(), framer.isFramed(), hasLostMessage, framer.hasOpenCall()));
         }
     }
 
@@ -191,6 +192,9 @@ final class Connection {
 
         @Override
         public boolean acceptData(ByteBuf data) {
+            if (fromClient && !framer.hasOpenCall() && !hasDroppedMessage && !replies.hasWaitingData()) {
+                observer.onCallsFinished();
+            }
             observer.onData(fromClient, data);
             dataObserver.onData(fromClient, data);
             return fromClient ? filterRequest(data) : filterReply(data);

@@ -14,6 +14,9 @@ public interface ConnectionObserver extends RequestListener {
     /** {@code data} is valid only during the call, and its bytes and indexes must not be changed. */
     default void onData(boolean fromClient, ByteBuf data) {}
 
+    /** Precedes {@link #onData} of the client, if all earlier calls have ended and their responses were forwarded. */
+    default void onCallsFinished() {}
+
     /** An experiment holds {@code request}, or a message ahead of it. The request may have ended already. */
     default void onRequestHeld(Request request) {}
 

@@ -42,7 +42,7 @@ public final class HostLinks {
     private @Nullable ReplyHold replyHold;
     private volatile LinkObserver observer = LinkObserver.NONE;
 
-    /** Presents the messages on the outgoing connections of {@code host} to {@code holds}. */
+    /** Presents the messages on the outgoing connections of {@code host}, and on those from members, to {@code holds}. */
     record Intercepted(int host, MessageHolds holds) {}
 
     private record ActivePartition(Set<Flow> flows, Runnable onHeld) {}
@@ -159,18 +159,23 @@ public final class HostLinks {
         environment.put(portVariable, Integer.toString(port));
     }
 
+    /** For a connection from a member, {@code target} is that member. */
     Connection addConnection(SocketChannel client, LinkKind kind, LinkTarget target) {
         ConnectionObserver connectionObserver = observer.observeConnection(kind, target);
-        MessageSplitter splitter = intercepted == null || kind.isIncoming() ? null : new MessageSplitter(redactor);
+        // The links of a peer's connection frame it at its source.
+        boolean isFramed = kind != LinkKind.INCOMING_PEER;
+        boolean isCall = kind == LinkKind.INCOMING_SERVICE;
+        MessageSplitter splitter =
+                intercepted == null || !isFramed ? null : new MessageSplitter(redactor, /* splitsStreams= */ isCall);
         Connection connection = new Connection(
                 new LinkPolicy(kind),
-                kind.isIncoming()
-                        ? Framer.NONE
-                        : new DetectingFramer(redactor.wrapListener(connectionObserver), splitter),
+                isFramed ? new DetectingFramer(redactor.wrapListener(connectionObserver), splitter) : Framer.NONE,
                 connectionObserver);
         if (intercepted != null && splitter != null) {
             connection.interceptMessages(
-                    intercepted.holds(), intercepted.holds().createOrigin(intercepted.host(), target), splitter);
+                    intercepted.holds(),
+                    intercepted.holds().createOrigin(intercepted.host(), target, isCall),
+                    splitter);
         }
         connections.add(connection);
         connection.attachClient(new ChannelSocket(client));

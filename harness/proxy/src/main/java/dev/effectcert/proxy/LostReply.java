@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public record LostReply(boolean onClaimLinkOnly, Duration duration, CompletableFuture<Boolean> discarded) {
     boolean coversLink(LinkKind kind) {
-        return kind == LinkKind.CLAIM || (kind == LinkKind.SERVICE && !onClaimLinkOnly);
+        return kind == LinkKind.CLAIM
+                || ((kind == LinkKind.SERVICE || kind == LinkKind.INCOMING_SERVICE) && !onClaimLinkOnly);
     }
 }

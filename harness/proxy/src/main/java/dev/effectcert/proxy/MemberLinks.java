@@ -3,6 +3,7 @@ package dev.effectcert.proxy;
 import dev.effectcert.plan.Link;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.proxy.framing.Framer;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemberLinks {
     private final Map<Connection, LinkPolicy> policies = new ConcurrentHashMap<>();
     private final Set<Hold> holds = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable WorkflowLockstep lockstep;
     private volatile Function<Link, ConnectionObserver> observerFactory = _ -> ConnectionObserver.NONE;
 
     /** Keeps back the data and the ends of some connections between members, in both directions. */
@@ -56,6 +58,14 @@ public final class MemberLinks {
         Hold hold = new Hold(member, onHeld);
         holds.add(hold);
         return hold;
+    }
+
+    /** Starts to hold the traffic that names {@code workflowId}. Any earlier lockstep must have stopped. */
+    public MemberLockstep startLockstep(String workflowId) {
+        WorkflowLockstep started = new WorkflowLockstep(
+                workflowId, () -> visitConnections(MemberLinks::connectsMembers, Connection::flushUnlessHeld));
+        lockstep = started;
+        return started;
     }
 
     /** Resets the connections between {@code member} and the other members, and discards the data that they hold. */
@@ -115,7 +125,27 @@ public final class MemberLinks {
 
         @Override
         public boolean isHeld(Connection connection, boolean fromClient) {
-            return !holds.isEmpty() && holds.stream().anyMatch(hold -> hold.coversLink(link));
+            WorkflowLockstep current = lockstep;
+            return (current != null && current.isHolding(connection, fromClient))
+                    || (!holds.isEmpty() && holds.stream().anyMatch(hold -> hold.coversLink(link)));
+        }
+
+        @Override
+        public void onRequest(Connection connection, ByteBuf data) {
+            offerToLockstep(connection, /* fromClient= */ true, data);
+        }
+
+        @Override
+        public boolean acceptReply(Connection connection, ByteBuf data) {
+            offerToLockstep(connection, /* fromClient= */ false, data);
+            return true;
+        }
+
+        private void offerToLockstep(Connection connection, boolean fromClient, ByteBuf data) {
+            WorkflowLockstep current = lockstep;
+            if (current != null && connectsMembers(link)) {
+                current.onData(connection, link, fromClient, data);
+            }
         }
 
         @Override

@@ -34,7 +34,7 @@ final class MessageHolds implements Interception {
     private long connectionCount;
 
     /** Identifies the connection of a message. */
-    record Origin(int host, String target, OptionalInt peer, long connectionId) {}
+    record Origin(int host, String target, OptionalInt peer, long connectionId, boolean isCall) {}
 
     MessageHolds(EventLoop eventLoop, Recorder recorder) {
         this.eventLoop = eventLoop;
@@ -61,12 +61,13 @@ final class MessageHolds implements Interception {
         return eventLoop;
     }
 
-    Origin createOrigin(int host, LinkTarget target) {
+    Origin createOrigin(int host, LinkTarget target, boolean isCall) {
         return new Origin(
                 host,
                 target instanceof LinkTarget.Service(String name, int _) ? name : Message.PEER_TARGET,
                 target instanceof LinkTarget.Host(int peer) ? OptionalInt.of(peer) : OptionalInt.empty(),
-                ++connectionCount);
+                ++connectionCount,
+                isCall);
     }
 
     Message createMessage(Origin origin, Segment.Label label, boolean isBlocked, Rejectability rejectability) {
@@ -81,13 +82,19 @@ final class MessageHolds implements Interception {
                 firstExchangeId + exchange.index(),
                 firstExchangeId + exchange.transactionIndex(),
                 exchange.protocol(),
-                label.kind(),
+                origin.isCall() ? reverseKind(label.kind()) : label.kind(),
                 exchange.shape(),
                 label.outcome(),
                 recorder.getTimeNs(),
                 isBlocked,
                 label.content(),
-                origin.peer().isPresent() ? Rejectability.NEVER : rejectability);
+                origin.peer().isPresent() || origin.isCall() ? Rejectability.NEVER : rejectability,
+                origin.isCall());
+    }
+
+    /** A {@link Message.Kind} describes a message as the host sees it, which is the server of a call. */
+    private static Message.Kind reverseKind(Message.Kind kind) {
+        return kind == Message.Kind.REQUEST ? Message.Kind.PUSH : Message.Kind.REQUEST;
     }
 
     Decision interceptMessage(Message message) {

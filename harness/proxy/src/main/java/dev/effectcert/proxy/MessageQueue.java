@@ -138,8 +138,11 @@ final class MessageQueue {
     }
 
     private ReleasedMessage releaseEntry(Entry entry, Message message) {
-        ReleasedMessage released =
-                new ReleasedMessage(message, entry.blockedMessageCount, connection.isUsable(message.kind()));
+        ReleasedMessage released = new ReleasedMessage(
+                message,
+                entry.blockedMessageCount,
+                connection.isUsable(
+                        Objects.requireNonNull(entry.segment.label()).kind()));
         heldEntries.remove(entry);
         List<Entry> entries = List.copyOf(waitingEntries);
         clearWaitingEntries();

@@ -115,7 +115,7 @@ final class NodeLinks {
     private static Connection addConnection(HostLinks links, NodeId host, SocketChannel channel, Link link) {
         if (!link.source().equals(host)) {
             LinkKind kind = link.source().namesHost() ? LinkKind.INCOMING_PEER : LinkKind.INCOMING_SERVICE;
-            return links.addConnection(channel, kind, createTarget(host));
+            return links.addConnection(channel, kind, createTarget(link.source().namesHost() ? host : link.source()));
         }
         LinkKind serviceKind = link.carriesClaims() ? LinkKind.CLAIM : LinkKind.SERVICE;
         return links.addConnection(

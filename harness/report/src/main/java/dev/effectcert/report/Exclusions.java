@@ -2,6 +2,7 @@ package dev.effectcert.report;
 
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.experiment.ScenarioCatalog;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.text.Formats;
@@ -89,6 +90,12 @@ final class Exclusions {
         if (manifest.services().isEmpty()) {
             exclusions.add("Faults of a store or of the links to it: the manifest declares no service.");
         }
+        if (manifest.hasServerAssignment()) {
+            exclusions.add(
+                    hasRacedMembers(verdict)
+                            ? "A race of the members for any step but the first. The proven races were between the hosts' submissions."
+                            : "A race of the members: no two were seen to work on one workflow together. The proven races were between the hosts' submissions.");
+        }
         if (manifest.hasSeveralMembers()) {
             exclusions.add("Faults of two members at once, a second failover, and a change of the membership.");
         } else if (!manifest.services().isEmpty()) {
@@ -118,6 +125,11 @@ final class Exclusions {
                 "Interleavings and faults that this seed and profile did not produce.",
                 "Any other build, configuration or declared timings."));
         return exclusions;
+    }
+
+    private static boolean hasRacedMembers(Verdict verdict) {
+        return verdict.coverage().scenarios().stream()
+                .anyMatch(counts -> counts.name().equals(ScenarioCatalog.MEMBER_RACE) && counts.staged() > 0);
     }
 
     private static List<String> listClockExclusions(List<Coverage.ClockFault> faults) {

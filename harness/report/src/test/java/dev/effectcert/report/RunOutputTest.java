@@ -179,6 +179,7 @@ class RunOutputTest {
                     .content()
                     .contains(
                             "ownership",
+                            "assignment",
                             "timings.stepTimeout",
                             "timings.sessionTimeout",
                             "timings.clockSkewTolerance",

@@ -131,6 +131,10 @@ public enum Reason {
             UNOBSERVABLE,
             "The manifest declares sessionTimeout, but no owner that was unreachable for longer lost its connection and its step.",
             "Remove timings.sessionTimeout, or declare the value that the service or the driver is configured with."),
+    SERVER_ASSIGNMENT_NOT_OBSERVED(
+            UNOBSERVABLE,
+            "The manifest declares assignment: server, but the winner of every race also ran its step.",
+            "Remove assignment, unless a server selects the host of a step regardless of the host that submitted it."),
     CLAIMS_AHEAD_NOT_OBSERVED(
             UNOBSERVABLE,
             "The manifest declares claimsAhead, but the loss of a host during a wait did not delay the waiting step.",

@@ -175,6 +175,7 @@ class ReasonTest {
             case REPEATED_EFFECT ->
                 History.create().scriptLoadStep().sendEffect(A, "first", 10).sendEffect(B, "second", 20).history;
             case UNJUSTIFIED_REPEAT -> repeatLoadStep(20);
+            case SERVER_ASSIGNMENT_NOT_OBSERVED -> PushedStepTest.createFalseDeclaration();
             case UNDETERMINED_REPEAT -> repeatLoadStep(3000).addEvents(2500, 0, new HostStalled(A, 2_000_000_000L));
             case UNDECLARED_SETTING -> RepeatScripts.skewClock(RepeatScripts.scriptRepeat(50), 20).history;
             case REPEAT_DURING_LAB_NOISE -> repeatLoadStep(3000).addEvents(2500, 0, new AgentStalled(2_000_000_000L));

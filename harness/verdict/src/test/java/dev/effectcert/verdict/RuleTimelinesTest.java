@@ -32,7 +32,7 @@ class RuleTimelinesTest {
         assertThat(finding.reason())
                 .isEqualTo(
                         switch (rule) {
-                            case HOST_EXIT, GRACEFUL_STOP, LEASE_EXPIRY, SESSION_EXPIRY, STEP_TIMEOUT ->
+                            case HOST_EXIT, GRACEFUL_STOP, LEASE_EXPIRY, SESSION_EXPIRY, STEP_TIMEOUT, CALL_END ->
                                 Reason.EXPLAINED_REPEAT;
                             case FAILED_ATTEMPT, CONNECTION_END, SERVICE_OUTAGE, STORE_ERROR, COMPLETION_WRITE ->
                                 Reason.AVOIDABLE_REPEAT;
@@ -62,6 +62,7 @@ class RuleTimelinesTest {
                         .delayAck(A, AckOutcome.WITHHELD, 10, 1500)
                         .sendEffect(A, "second", 1100);
             case CONNECTION_END -> scriptRepeat(2100).resetConnection(A, RequestState.PENDING, 20);
+            case CALL_END -> PushedStepTest.scriptStaleCall("PT2S");
             case SERVICE_OUTAGE -> scriptRepeat(2100).crashServices(20, 900);
             case STORE_ERROR -> scriptRepeat(2100).addEvent(20, StoreErrorTest.createRejection(A, null));
             case COMPLETION_WRITE ->

@@ -9,6 +9,7 @@ public sealed interface Event
                 LinkEvent,
                 MemberEvent,
                 StoreErrorEvent,
+                PushEvent,
                 RetiredEvent,
                 WorkflowEvent,
                 RunEvent,

@@ -6,7 +6,8 @@ import java.util.List;
 /** What the proxy saw of a host's connections. These records do not say what a connection held. */
 public sealed interface LinkEvent extends Event {
     /**
-     * A connection that {@code sender} had opened to {@code target} has ended, or was refused. Ends that are part of
+     * A connection that {@code sender} had opened to {@code target} has ended, or was refused. So has one that a member had
+     * opened to {@code sender}, if a call on it was unfinished; {@code target} is then that member. Ends that are part of
      * normal operation have no record:
      *
      * <ul>

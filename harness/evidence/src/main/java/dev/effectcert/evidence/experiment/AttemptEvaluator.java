@@ -23,6 +23,7 @@ import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -179,6 +180,7 @@ final class AttemptEvaluator {
             case SEND_SIGNAL -> SignalSent.class;
             case FAIL_BODY -> BodyFailed.class;
             case DISPATCH_TO_RIVALS -> Dispatched.class;
+            case RACE_MEMBERS -> MembersOverlapped.class;
             case NO_FAULT -> GateEntered.class;
             case HOLD_STEP, OCCUPY_WORKERS, SATURATE_HOST, HOLD_STEP_ON_EVERY_HOST -> GateOpened.class;
         };

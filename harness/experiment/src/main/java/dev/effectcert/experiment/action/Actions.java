@@ -26,6 +26,7 @@ public final class Actions {
             case DROP_NEXT_REQUESTS -> new DropNextRequests(context);
             case RACE_POLLS -> new RacePolls(context, /* isStaggered= */ false);
             case STAGGER_POLLS -> new RacePolls(context, /* isStaggered= */ true);
+            case RACE_MEMBERS -> new RaceMembers(context);
             case CRASH_HOST -> new ProcessFault(context.injectFault(Fault.Kind.CRASH, null));
             case STOP_HOST -> new ProcessFault(context.injectFault(Fault.Kind.STOP, null));
             case STOP_HOST_BEFORE_ACK -> new StopBeforeAck(context);

@@ -7,6 +7,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.proxy.MemberLockstep;
 import dev.effectcert.proxy.message.Interception;
 import java.time.Duration;
 import java.util.Optional;
@@ -66,6 +67,9 @@ public interface Cell {
 
     /** A withheld ack and a reset have their own methods. */
     CellFault injectFault(HostFault fault);
+
+    /** Starts to hold the traffic of {@code workflow} between the members. The caller records what it does with it. */
+    MemberLockstep startMemberLockstep(CellWorkflow workflow);
 
     /** Sends SIGKILL to every service. Healing restarts them. */
     CellFault crashServices(int step);

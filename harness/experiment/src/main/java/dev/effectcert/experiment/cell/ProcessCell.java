@@ -27,6 +27,7 @@ import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.proxy.MemberLockstep;
 import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.Supervisor;
@@ -284,6 +285,11 @@ final class ProcessCell implements Cell, AutoCloseable {
     @Override
     public NodeId getServingMember(int host) {
         return deployment.getMembers().chooseServingMember(host);
+    }
+
+    @Override
+    public MemberLockstep startMemberLockstep(CellWorkflow workflow) {
+        return deployment.getMembers().links().startLockstep(workflow.id());
     }
 
     @Override

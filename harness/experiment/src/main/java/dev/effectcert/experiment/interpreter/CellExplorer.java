@@ -48,7 +48,7 @@ public final class CellExplorer {
     private final IdleTraffic idleTraffic = new IdleTraffic();
     private final ResubmissionQueue resubmissions = new ResubmissionQueue();
     private boolean needsIdleBaseline;
-    private boolean needsClaimSearch = true;
+    private boolean needsClaimSearch;
 
     /** Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic. */
     public CellExplorer(Cell cell, Plan plan, Supplier<List<EvidenceRecord>> cellRecords) {
@@ -56,6 +56,8 @@ public final class CellExplorer {
         this.cellRecords = cellRecords;
         times = new HoldTimes(plan);
         needsIdleBaseline = !plan.hasOnlyScenarios();
+        // A request that wins a dispatch says nothing about the host that a server then selects.
+        needsClaimSearch = !plan.getManifest().hasServerAssignment();
         observeMessages(idleTraffic::addStartupMessage);
     }
 

@@ -263,7 +263,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 .findNextPoint()
                 .filter(point -> point.kind() == Point.Kind.ACK
                         && point.step() < workflow.getEffectCount()
-                        && message.kind() == Message.Kind.REPLY
+                        && (message.kind() == Message.Kind.REPLY || message.isCall())
                         && message.host() == lastExecutor);
     }
 

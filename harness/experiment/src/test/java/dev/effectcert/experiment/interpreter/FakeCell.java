@@ -29,6 +29,7 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.proxy.MemberLockstep;
 import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
@@ -73,6 +74,8 @@ final class FakeCell implements Cell, Interception {
     final FakeRecorder recorder = new FakeRecorder();
     /** What the experiment asked of the cell, such as "pause 1", "heal pause 1" and "submit 0 to 2". */
     final List<String> calls = new ArrayList<>();
+
+    final FakeLockstep lockstep = new FakeLockstep();
 
     final List<HostFault> faults = new ArrayList<>();
     final List<Message> heldMessages = new ArrayList<>();
@@ -388,6 +391,11 @@ final class FakeCell implements Cell, Interception {
     @Override
     public NodeId getServingMember(int host) {
         return NodeId.ofMember("store", 0);
+    }
+
+    @Override
+    public MemberLockstep startMemberLockstep(CellWorkflow workflow) {
+        return lockstep;
     }
 
     @Override

@@ -58,6 +58,7 @@ class PeerMessageHoldTest {
                 arrivalTimeNs,
                 false,
                 "",
-                Rejectability.NEVER);
+                Rejectability.NEVER,
+                /* isCall= */ false);
     }
 }

@@ -83,6 +83,8 @@ final class ActionCatalog {
             case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS, STOP_ALL_HOSTS -> false;
             // FaultSequences adds these after another fault.
             case HOLD_STEP_ON_EVERY_HOST, SUBMIT_TO_OTHER_HOST -> false;
+            // It is a scenario.
+            case RACE_MEMBERS -> false;
             // Only ClaimsAheadScenarios needs these.
             case PAUSE_OTHER_HOSTS, NO_FAULT -> false;
             // Scenarios use these in place of the faults at traced messages.

@@ -6,6 +6,7 @@ public enum ActionKind {
     DROP_MESSAGE("drop the message and reset its connection"),
     RACE_POLLS("race all hosts' polls after holding them"),
     STAGGER_POLLS("race all hosts' polls, with one claim ahead, after holding them"),
+    RACE_MEMBERS("dispatch the workflow to every host, and race the members in lockstep"),
     CRASH_HOST("crash the host"),
     STOP_HOST("stop the host gracefully"),
     STOP_HOST_BEFORE_ACK("stop the host gracefully and delay its acks"),

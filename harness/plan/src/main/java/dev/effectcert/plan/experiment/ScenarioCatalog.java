@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 
 /** The scenarios that apply to an engine. */
 public final class ScenarioCatalog {
+    public static final String MEMBER_RACE = "member-race";
+
     private static final WorkflowShape WORKFLOW = new WorkflowShape(4, false, 0, 1, 0);
     private static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
     private static final Point EFFECT = Point.atStep(Point.Kind.EFFECT, 0);
@@ -109,6 +111,9 @@ public final class ScenarioCatalog {
         }
         addCrashes();
         addSubmissions();
+        if (manifest.hasServerAssignment() && manifest.hasSeveralMembers()) {
+            addFault(MEMBER_RACE, Point.SUBMISSION, ActionKind.RACE_MEMBERS, AT_ONCE);
+        }
         addPausesAndResets();
         addPartitions();
         if (hasServices) {

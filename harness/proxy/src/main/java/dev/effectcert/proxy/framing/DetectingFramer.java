@@ -123,6 +123,12 @@ public final class DetectingFramer implements Framer {
         return pending.getLastStarted();
     }
 
+    /** Nothing shows where a call of an unframed protocol ends. */
+    @Override
+    public boolean hasOpenCall() {
+        return framer.hasOpenCall() || pending.getOldest() != null || !framer.isFramed();
+    }
+
     @Override
     public boolean isFramed() {
         return framer.isFramed();

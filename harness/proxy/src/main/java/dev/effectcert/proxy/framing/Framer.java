@@ -39,6 +39,11 @@ public interface Framer {
         return true;
     }
 
+    /** Returns whether the server may still be working on a request, even if it has begun to respond. */
+    default boolean hasOpenCall() {
+        return false;
+    }
+
     /** Ends the pending requests, because no reply can arrive any more. */
     default void endRequests() {}
 }

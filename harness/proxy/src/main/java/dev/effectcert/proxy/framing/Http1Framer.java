@@ -68,6 +68,11 @@ final class Http1Framer implements Framer {
     }
 
     @Override
+    public boolean hasOpenCall() {
+        return !calls.isEmpty();
+    }
+
+    @Override
     public boolean isFramed() {
         return webSocket == null;
     }

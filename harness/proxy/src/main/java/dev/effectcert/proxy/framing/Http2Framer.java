@@ -45,6 +45,11 @@ final class Http2Framer implements Framer {
     }
 
     @Override
+    public boolean hasOpenCall() {
+        return !streamsById.isEmpty();
+    }
+
+    @Override
     public CloseNotice getCloseNotice() {
         return closeNotice;
     }

@@ -6,9 +6,10 @@ import dev.effectcert.proxy.message.Protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Headers;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the messages of one intercepted HTTP/2 stream: each gRPC message, or else each whole body. */
+/** Finds the messages of one intercepted HTTP/2 stream: each gRPC message, each frame of a streamed call, or else each whole body. */
 final class Http2Messages {
     /** A compression flag and a 32-bit length. */
     private static final int GRPC_HEADER_BYTES = 5;
@@ -17,9 +18,11 @@ final class Http2Messages {
     private final int streamId;
     private final Request request;
     private final boolean isGrpc;
+    private final boolean isStreamed;
     private final Body clientBody = new Body();
     private final Body serverBody = new Body();
     private @Nullable Exchange unanswered;
+    private @Nullable Exchange firstExchange;
     private boolean hasRequest;
     private boolean isError;
 
@@ -29,6 +32,7 @@ final class Http2Messages {
         this.splitter = splitter;
         this.request = request;
         isGrpc = headers.get("content-type", "").toString().startsWith("application/grpc");
+        isStreamed = splitter.splitsStreams() && !isGrpc && !headers.contains("content-length");
     }
 
     Request getRequest() {
@@ -49,7 +53,7 @@ final class Http2Messages {
             body.readData(payload);
         }
         boolean isMessageDue = fromClient ? !hasRequest : unanswered != null;
-        if (!body.hasGrpcMessage && !(endsStream && isMessageDue)) {
+        if (!body.hasGrpcMessage && !(isStreamed && payload.isReadable()) && !(endsStream && isMessageDue)) {
             return null;
         }
         String content = body.content.toString();
@@ -58,7 +62,7 @@ final class Http2Messages {
     }
 
     private Segment.Label labelRequest(String content) {
-        unanswered = splitter.createExchange(Protocol.HTTP2, HttpShapes.computeShape(request, isGrpc ? "" : content));
+        unanswered = createExchange(HttpShapes.computeShape(request, isGrpc || isStreamed ? "" : content));
         // The server has acted on the earlier messages of a stream, so only the first can be rejected.
         if (hasRequest) {
             return new Segment.Label(Kind.REQUEST, unanswered, Outcome.UNKNOWN, content);
@@ -74,13 +78,16 @@ final class Http2Messages {
         Exchange exchange = unanswered;
         unanswered = null;
         if (exchange == null) {
-            return new Segment.Label(
-                    Kind.PUSH,
-                    splitter.createExchange(Protocol.HTTP2, request.computeShape()),
-                    Outcome.UNKNOWN,
-                    content);
+            return new Segment.Label(Kind.PUSH, createExchange(request.computeShape()), Outcome.UNKNOWN, content);
         }
         return new Segment.Label(Kind.REPLY, exchange, isError ? Outcome.ERROR : classifyBody(content), content);
+    }
+
+    /** Only the first message of a call to a host need name its workflow, so all of them form one transaction. */
+    private Exchange createExchange(String shape) {
+        Exchange exchange = splitter.createExchange(Protocol.HTTP2, shape);
+        firstExchange = Objects.requireNonNullElse(firstExchange, exchange);
+        return splitter.splitsStreams() ? exchange.joinTransaction(firstExchange) : exchange;
     }
 
     private Outcome classifyBody(String content) {

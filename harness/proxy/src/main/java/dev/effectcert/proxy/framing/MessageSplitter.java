@@ -11,6 +11,7 @@ public final class MessageSplitter {
     private final Segmenter serverSegments = new Segmenter();
     private final Http2Rejections http2Rejections = new Http2Rejections();
     private final ShapeRedactor redactor;
+    private final boolean splitsStreams;
     private int exchangeCount;
 
     MessageSplitter() {
@@ -18,7 +19,17 @@ public final class MessageSplitter {
     }
 
     public MessageSplitter(ShapeRedactor redactor) {
+        this(redactor, /* splitsStreams= */ false);
+    }
+
+    /** With {@code splitsStreams}, each data frame of an HTTP/2 call whose request has no declared length is a message. */
+    public MessageSplitter(ShapeRedactor redactor, boolean splitsStreams) {
         this.redactor = redactor;
+        this.splitsStreams = splitsStreams;
+    }
+
+    boolean splitsStreams() {
+        return splitsStreams;
     }
 
     public Segmenter getSegmenter(boolean fromClient) {

@@ -7,7 +7,7 @@ import java.util.OptionalInt;
  * One complete message between a host and a service or a peer. Its ids are unique within one proxy.
  *
  * @param id increases in the order of arrival
- * @param host the host that opened the connection
+ * @param host the host that opened the connection, or that a member called
  * @param target the name of the service, or {@link #PEER_TARGET}
  * @param peer the host that accepted the connection, if {@code target} is a peer
  * @param exchangeId shared by a request and its reply
@@ -16,6 +16,7 @@ import java.util.OptionalInt;
  * @param arrivalTimeNs the recorder's time when the last byte reached the proxy
  * @param isBlocked whether it arrived behind a held message, and so waits even if it is passed
  * @param content the payload in ISO 8859-1, in which each byte is one character
+ * @param isCall whether a member opened the connection. Its requests are then pushes, and the host's responses requests
  */
 public record Message(
         long id,
@@ -32,7 +33,8 @@ public record Message(
         long arrivalTimeNs,
         boolean isBlocked,
         String content,
-        Rejectability rejectability) {
+        Rejectability rejectability,
+        boolean isCall) {
     public static final String PEER_TARGET = "peer";
 
     /** Creates a message between a host and a service. */
@@ -65,7 +67,8 @@ public record Message(
                 arrivalTimeNs,
                 isBlocked,
                 content,
-                Rejectability.NEVER);
+                Rejectability.NEVER,
+                /* isCall= */ false);
     }
 
     public enum Kind {

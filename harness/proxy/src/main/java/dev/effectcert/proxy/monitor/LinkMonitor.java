@@ -1,6 +1,7 @@
 package dev.effectcert.proxy.monitor;
 
 import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
@@ -73,6 +74,9 @@ public final class LinkMonitor implements LinkObserver {
 
     @Override
     public ConnectionObserver observeConnection(LinkKind kind, LinkTarget target) {
+        if (kind == LinkKind.INCOMING_SERVICE) {
+            return new CallMonitor(this, target.toNodeId());
+        }
         if (!unreplacedResets.isEmpty() && unreplacedResets.remove(new Link(kind, target.toNodeId())) && !isStopped) {
             recorder.recordEvent(new ConnectionReopened(sender, target.toNodeId()));
         }
@@ -125,8 +129,12 @@ public final class LinkMonitor implements LinkObserver {
             }
             anonymousErrorTimesNs.put(reply.conflict(), getTimeNs());
         }
+        recordUnlessStopped(isRejected ? new RequestRejected(sender, reply) : new RequestFailed(sender, reply));
+    }
+
+    void recordUnlessStopped(Event event) {
         if (!isStopped) {
-            recorder.recordEvent(isRejected ? new RequestRejected(sender, reply) : new RequestFailed(sender, reply));
+            recorder.recordEvent(event);
         }
     }
 

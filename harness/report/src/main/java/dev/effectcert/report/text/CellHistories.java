@@ -18,6 +18,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
+import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
 import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.StoreErrorEvent;
@@ -148,7 +149,7 @@ public final class CellHistories {
     private static boolean isContext(Event event) {
         return switch (event) {
             case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _ -> false;
-            case ConnectionClosed _ -> true;
+            case ConnectionClosed _, MembersOverlapped _ -> true;
             case ConnectionEnded end -> end.initiator() == Initiator.TARGET && end.requestState() != RequestState.IDLE;
             case FaultEvent _, HostEvent _, StoreErrorEvent _, ExperimentEvent _, AgentStalled _ -> true;
             default -> false;

@@ -24,6 +24,12 @@ public record Declaration(String setting, @Nullable String value, String meaning
                         manifest.hasConnectionOwnership()
                                 ? "An owner keeps its step for as long as its connection lives."
                                 : "An owner loses its step when its lease expires."),
+                new Declaration(
+                        "assignment",
+                        manifest.assignment() == null ? null : Formats.formatConstant(manifest.assignment()),
+                        manifest.hasServerAssignment()
+                                ? "A server selects each step's host. The hosts raced to submit a workflow, and the scenario member-race raced any members."
+                                : "A host claims each of its steps. The races were between those claims."),
                 describeDuration(
                         "timings.stepTimeout",
                         timings.stepTimeout(),

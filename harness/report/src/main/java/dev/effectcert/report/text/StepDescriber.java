@@ -27,6 +27,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.LinkEvent;
 import dev.effectcert.evidence.event.MemberEvent;
+import dev.effectcert.evidence.event.PushEvent;
 import dev.effectcert.evidence.event.RetiredEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.StoreErrorEvent;
@@ -148,6 +149,7 @@ public final class StepDescriber {
             case LinkEvent link -> LinkDescriber.describeLink(link);
             case MemberEvent member -> faults.describeMemberEvent(member);
             case StoreErrorEvent error -> StoreErrorDescriber.describeError(error);
+            case PushEvent push -> PushDescriber.describePush(push);
             case RetiredEvent retired -> LinkDescriber.describeRetired(retired);
             case HostEvent host -> FaultDescriber.describeHost(host);
             case WorkflowSubmitted submitted ->

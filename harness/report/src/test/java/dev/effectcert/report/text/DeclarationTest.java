@@ -13,11 +13,12 @@ class DeclarationTest {
     @Test
     void shouldShowEachDeclaredValue() {
         assertThat(listDeclarations("""
-   {"ownership": "connection", "claimsAhead": true,
+   {"ownership": "connection", "assignment": "server", "claimsAhead": true,
     "timings": {"stepTimeout": "PT9S", "sessionTimeout": "PT4S", "clockSkewTolerance": "PT0.25S"}}"""))
                 .extracting(Declaration::setting, Declaration::value)
                 .containsExactly(
                         tuple("ownership", "connection"),
+                        tuple("assignment", "server"),
                         tuple("timings.stepTimeout", "9s"),
                         tuple("timings.sessionTimeout", "4s"),
                         tuple("timings.clockSkewTolerance", "0.25s"),
@@ -27,7 +28,7 @@ class DeclarationTest {
     @Test
     void shouldListOmittedSettingsWithoutAValue() {
         assertThat(listDeclarations("{\"timings\": {}}"))
-                .hasSize(5)
+                .hasSize(6)
                 .allMatch(declaration -> declaration.value() == null);
     }
 

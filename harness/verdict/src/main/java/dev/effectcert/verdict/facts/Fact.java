@@ -118,6 +118,9 @@ public record Fact(
         STORE_ERROR(Category.CONDITION, PROVEN, "an error of the store"),
         /** As {@link #STORE_ERROR}, but of a request that named no workflow; or any error of an unavailable store. */
         UNATTRIBUTED_ERROR(Category.CONDITION, POSSIBLE, "an error of the store that is not known to concern the step"),
+        /** From a member's call that named the workflow until the end of its connection, by which it had not finished. */
+        INTERRUPTED_CALL(
+                Category.CONDITION, PROVEN, "a call whose connection ended after %s while the host was unreachable"),
         CLOCK_SKEW(Category.CONDITION, PROVEN, "a wall clock that the harness had skewed"),
         /** From the first idle connection that a fault ended, for as long as the process lives. */
         STALE_POOL(

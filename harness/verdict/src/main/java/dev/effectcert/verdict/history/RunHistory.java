@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.facts.CallFacts;
 import dev.effectcert.verdict.facts.ClaimBounds;
 import dev.effectcert.verdict.facts.ClaimRequests;
 import dev.effectcert.verdict.facts.ConnectionFacts;
@@ -36,7 +37,8 @@ public record RunHistory(
         ProcessFacts processFacts,
         LinkFacts linkFacts,
         StoreErrorFacts storeErrorFacts,
-        ConnectionFacts connectionFacts) {
+        ConnectionFacts connectionFacts,
+        CallFacts callFacts) {
 
     /** Reads all streams in parallel. */
     public static RunHistory scanEvidence(EvidenceSource source, Plan plan) {
@@ -68,7 +70,8 @@ public record RunHistory(
                 processFacts,
                 linkFacts,
                 new StoreErrorFacts(plan, log),
-                new ConnectionFacts(plan, log, clocks, processFacts, linkFacts, streams.getServingMembers()));
+                new ConnectionFacts(plan, log, clocks, processFacts, linkFacts, streams.getServingMembers()),
+                new CallFacts(log));
     }
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {

@@ -13,6 +13,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.HostEvent;
 import dev.effectcert.evidence.event.LinkEvent;
+import dev.effectcert.evidence.event.PushEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
@@ -115,6 +116,7 @@ public final class StepHistories {
                                         HostEvent.class,
                                         LinkEvent.class,
                                         StoreErrorEvent.class,
+                                        PushEvent.class,
                                         ClockMarker.class,
                                         AgentStalled.class,
                                         DiskStalled.class,

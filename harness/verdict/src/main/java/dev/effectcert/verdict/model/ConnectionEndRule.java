@@ -26,6 +26,7 @@ final class ConnectionEndRule {
         // A peer can take the lease itself with it.
         return handover.model().losesClaimWithConnection()
                 || cause.kind() == Kind.PEER_EXIT
+                || CallEndRule.endsCall(handover, cause)
                 || !owner.activity().hasAttempts()
                 || owner.isInferred()
                 || owner.getStartNs() <= cause.getStartNs();

@@ -17,6 +17,11 @@ record ConnectionModel(long sessionNs, long holdNs) implements OwnershipModel {
     }
 
     @Override
+    public long getExpiryTimeoutNs() {
+        return sessionNs;
+    }
+
+    @Override
     public long getRenewalTimeoutNs() {
         return sessionNs < TimeRange.INFINITY_NS ? sessionNs : holdNs;
     }

@@ -59,8 +59,7 @@ final class ExecutorFinder {
         boolean ranEarlier = triggers.stream()
                 .allMatch(trigger -> clocks.isBefore(executions.getFirst().start(), trigger));
         List<? extends Recorded<?>> claimLowerBounds = ranEarlier ? submission : triggers;
-        Map<Sender, Queue<Recorded<ClaimReported>>> wins = step.listEvents(ClaimReported.class).stream()
-                .filter(result -> result.event().won())
+        Map<Sender, Queue<Recorded<ClaimReported>>> wins = listExecutorWins(executions.getFirst()).stream()
                 .collect(Collectors.groupingBy(
                         result -> result.event().sender(), Collectors.toCollection(ArrayDeque::new)));
 
@@ -129,6 +128,27 @@ final class ExecutorFinder {
                 entrants,
                 history.incarnations().listAll().stream()
                         .map(executor -> builder.createOwnership(executor, claimLowerBounds, end, List.of(), false)));
+    }
+
+    /**
+     * Lists the wins that date an execution, which none does if a server selects the executor. A manifest that omits that
+     * setting gets the doubt only if the step's one win can have been a submission: it led to {@code first}, on another host.
+     */
+    private List<Recorded<ClaimReported>> listExecutorWins(Execution first) {
+        List<Recorded<ClaimReported>> wins = step.listEvents(ClaimReported.class).stream()
+                .filter(result -> result.event().won())
+                .toList();
+        boolean isAssigned = premises.hasServerAssignment()
+                && (history.run().manifest().hasServerAssignment()
+                        || (wins.size() == 1 && maySubmit(wins.getFirst(), first)));
+        return isAssigned ? List.of() : wins;
+    }
+
+    private boolean maySubmit(Recorded<ClaimReported> win, Execution first) {
+        return !win.event().sender().equals(first.executor())
+                && step.findClaimStart(win.event().dispatch())
+                        .filter(start -> clocks.isBefore(start, first.start()))
+                        .isPresent();
     }
 
     /** Returns the first dispatch of a step that awaits one, or else the attempts of the dependency that was sent last. */

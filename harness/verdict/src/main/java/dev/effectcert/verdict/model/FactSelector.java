@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Selects what touched one executor of a step, and puts it on that executor's clock. A proof gets no noise. */
@@ -45,6 +46,9 @@ final class FactSelector {
         anomalies = step.indexAckAnomalies();
         claims = new ArrayList<>(step.listHolds());
         claims.removeIf(hold -> hold.kind() == Kind.GATE_HOLD);
+        // The winner of a dispatch owns nothing if a server selects the executor, so its slow submission loses nothing.
+        claims.removeIf(hold ->
+                hold.kind() == Kind.SLOW_CLAIM && history.run().manifest().hasServerAssignment());
     }
 
     /** Returns a new list, without what ended too long before {@code claimNs} to have aged a lease. */
@@ -69,6 +73,11 @@ final class FactSelector {
         history.linkFacts().forEachOfSender(executor, window, selector);
         history.connectionFacts().streamDoubts(executor, window, startNs).forEach(selector);
         streamStoreErrors(executor, claimNs, activity, window.maxNs()).forEach(selector);
+        if (premises.hasServerAssignment()) {
+            history.callFacts()
+                    .listInterruptedCalls(executor, history.plan().getWorkflowOfStep(step.getStep()))
+                    .forEach(selector);
+        }
         if (premises.dependsOnClocks()) {
             history.processFacts().streamClockSkews().forEach(selector);
         }
@@ -163,9 +172,15 @@ final class FactSelector {
             }
             // The start of a pause is recorded early, and its end late.
             TimeRange paused = pause.period().addMargin(-Tolerances.getPauseMarginNs(timeouts.stallNs()));
-            return history.claimBounds()
-                    .streamArrivalsNs(workflow, executor)
-                    .filter(paused::containsTime)
+            // A repeated call need not have a record of its arrival.
+            LongStream callTimesNs = facts.stream()
+                    .filter(call -> call.kind() == Kind.INTERRUPTED_CALL)
+                    .mapToLong(Fact::getStartNs);
+            return LongStream.concat(
+                            history.claimBounds()
+                                    .streamArrivalsNs(workflow, executor)
+                                    .filter(paused::containsTime),
+                            callTimesNs.filter(pause.period()::containsTime))
                     .mapToObj(arrivalNs -> pause.withPeriod(new TimeRange(pause.getStartNs(), arrivalNs)));
         });
     }

@@ -16,6 +16,11 @@ record LeaseModel(long leaseNs) implements OwnershipModel {
     }
 
     @Override
+    public long getExpiryTimeoutNs() {
+        return leaseNs;
+    }
+
+    @Override
     public long getRenewalTimeoutNs() {
         return leaseNs;
     }

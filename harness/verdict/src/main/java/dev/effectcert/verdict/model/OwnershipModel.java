@@ -8,6 +8,9 @@ sealed interface OwnershipModel permits LeaseModel, ConnectionModel {
     /** Streams the losses by holds that outlasted the model's timeout. */
     Stream<Loss> streamExpiries(Handover handover);
 
+    /** Returns the declared time after which an unreachable owner loses its step, or infinity. */
+    long getExpiryTimeoutNs();
+
     /** Returns the timeout within which an owner must be heard from, which noise can make it miss, or infinity. */
     long getRenewalTimeoutNs();
 

@@ -11,13 +11,15 @@ import java.util.List;
  *
  * @param claimsAhead whether an executor may hold a claim for some time before it starts the step
  * @param dependsOnClocks whether a skewed wall clock ends a lease
+ * @param hasServerAssignment whether a server selects the executor, and grants the step by calling it
  */
 public record Premises(
         Certainty certainty,
         EngineTimeouts timeouts,
         OwnershipModel model,
         boolean claimsAhead,
-        boolean dependsOnClocks) {
+        boolean dependsOnClocks,
+        boolean hasServerAssignment) {
 
     /** Only facts count, and each omitted setting has its strictest value. */
     public static Premises createProven(Plan plan) {
@@ -58,7 +60,8 @@ public record Premises(
                         ? new ConnectionModel(sessionNs, timeouts.takeoverNs())
                         : new LeaseModel(timeouts.takeoverNs()),
                 Boolean.TRUE.equals(manifest.claimsAhead()) || assumedSettings.contains(Setting.CLAIMS_AHEAD),
-                assumedSettings.contains(Setting.CLOCK_SKEW_TOLERANCE));
+                assumedSettings.contains(Setting.CLOCK_SKEW_TOLERANCE),
+                manifest.hasServerAssignment() || assumedSettings.contains(Setting.SERVER_ASSIGNMENT));
     }
 
     boolean needsProof() {

@@ -11,6 +11,7 @@ public enum Rule {
     STEP_TIMEOUT("the step"),
     FAILED_ATTEMPT("its delivery"),
     CONNECTION_END("the step"),
+    CALL_END("the step"),
     SERVICE_OUTAGE("the step"),
     STORE_ERROR("a request"),
     COMPLETION_WRITE("its completion write"),

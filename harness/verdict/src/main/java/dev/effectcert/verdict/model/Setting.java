@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 public enum Setting {
     CLOCK_SKEW_TOLERANCE("timings.clockSkewTolerance"),
     SESSION_TIMEOUT("timings.sessionTimeout"),
-    CLAIMS_AHEAD("claimsAhead: true");
+    CLAIMS_AHEAD("claimsAhead: true"),
+    SERVER_ASSIGNMENT("assignment: server");
 
     private final String declaration;
 
@@ -24,6 +25,8 @@ public enum Setting {
                     case SESSION_TIMEOUT ->
                         manifest.hasConnectionOwnership() && manifest.timings().sessionTimeout() == null;
                     case CLAIMS_AHEAD -> manifest.claimsAhead() == null;
+                    case SERVER_ASSIGNMENT ->
+                        manifest.assignment() == null && !manifest.services().isEmpty();
                 })
                 .toList();
     }

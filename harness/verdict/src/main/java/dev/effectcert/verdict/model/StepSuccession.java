@@ -21,6 +21,7 @@ final class StepSuccession implements Matcher.Succession<Ownership, Chain> {
     private static final List<Function<Handover, Stream<Loss>>> RULES = List.of(
             ExitRule::streamLosses,
             StopRule::streamLosses,
+            CallEndRule::streamLosses,
             handover -> handover.model().streamExpiries(handover),
             StepTimeoutRule::streamLosses,
             ClockSkewRule::streamLosses,

@@ -1,0 +1,16 @@
+# A pushing server calls a second host when a call has been open for 3 s.
+name: pushing-hedged-call
+guarantee: effectively-once
+assignment: server
+files: [jvm.args, host.args, target/variants.jar, target/lib]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s, sessionTimeout: 1.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.PushHost]
+  executors: 16
+services:
+  - name: store
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.PushStore]
+  - name: server
+    replicas: 1
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.PushServer, HEDGED_CALL]
+    claimLink: true

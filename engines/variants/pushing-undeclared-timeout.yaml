@@ -1,0 +1,16 @@
+# As pushing-single-member, but omits the sessionTimeout after which it closes a call.
+name: pushing-undeclared-timeout
+guarantee: effectively-once
+assignment: server
+files: [jvm.args, host.args, target/variants.jar, target/lib]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.PushHost]
+  executors: 16
+services:
+  - name: store
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.PushStore]
+  - name: server
+    replicas: 1
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.PushServer, NONE]
+    claimLink: true
