@@ -249,7 +249,8 @@ final class FakeCell implements Cell, Interception {
                 recorder.timeNs,
                 false,
                 content,
-                kind == Message.Kind.REQUEST ? rejectability : Rejectability.NEVER);
+                kind == Message.Kind.REQUEST ? rejectability : Rejectability.NEVER,
+                /* isCall= */ false);
     }
 
     private CellFault injectFault(String name, int host) {
