@@ -48,10 +48,12 @@ final class Connection {
 
     /** Must be called before a socket is attached, with the {@code splitter} of this connection's framer. */
     void interceptMessages(MessageHolds holds, MessageHolds.Origin origin, MessageSplitter splitter) {
-        requests.setQueue(
-                new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ true), this, requests));
+        RequestRejector rejector = new RequestRejector(splitter, requests, replies);
+        requests.setQueue(new MessageQueue(
+                holds, origin, splitter.getSegmenter(/* fromClient= */ true), this, requests, rejector));
         replies.setQueue(
-                new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ false), this, replies));
+                new MessageQueue(holds, origin, splitter.getSegmenter(/* fromClient= */ false), this, replies, null));
+        replies.setRejector(rejector);
     }
 
     /** Passes all data that is read from now on to {@code dataObserver} too. */
@@ -130,7 +132,8 @@ final class Connection {
             boolean hasLostMessage = hasDroppedMessage
                     || (cause != Cause.SERVER && replies.hasWaitingData())
                     || (cause != Cause.CLIENT && requests.hasWaitingData());
-            observer.onEnded(new ConnectionEnd(cause, framer.getCloseNotice(), framer.isFramed(), hasLostMessage));
+            observer.onEnded(new ConnectionEnd(
+                    cause, framer.getCloseNotice(), framer.isFramed(), hasLostMessage, framer.hasOpenCall()));
         }
     }
 
@@ -189,6 +192,9 @@ final class Connection {
 
         @Override
         public boolean acceptData(ByteBuf data) {
+            if (fromClient && !framer.hasOpenCall() && !hasDroppedMessage && !replies.hasWaitingData()) {
+                observer.onCallsFinished();
+            }
             observer.onData(fromClient, data);
             dataObserver.onData(fromClient, data);
             return fromClient ? filterRequest(data) : filterReply(data);

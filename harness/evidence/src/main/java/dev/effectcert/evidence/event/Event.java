@@ -8,6 +8,8 @@ public sealed interface Event
                 HostEvent,
                 LinkEvent,
                 MemberEvent,
+                StoreErrorEvent,
+                PushEvent,
                 RetiredEvent,
                 WorkflowEvent,
                 RunEvent,

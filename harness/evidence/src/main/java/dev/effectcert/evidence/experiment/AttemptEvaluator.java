@@ -23,6 +23,8 @@ import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
+import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
@@ -145,7 +147,9 @@ final class AttemptEvaluator {
         return switch (action) {
             case DELAY_MESSAGE, RACE_POLLS, STAGGER_POLLS -> MessageHeld.class;
             case DROP_MESSAGE, DROP_NEXT_REQUESTS, RESET_CONNECTIONS -> ConnectionsReset.class;
+            case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS -> RequestRejected.class;
             case CRASH_HOST,
+                    STOP_ALL_HOSTS,
                     STOP_HOST,
                     STOP_HOST_BEFORE_ACK,
                     STOP_OTHER_HOST,
@@ -176,6 +180,7 @@ final class AttemptEvaluator {
             case SEND_SIGNAL -> SignalSent.class;
             case FAIL_BODY -> BodyFailed.class;
             case DISPATCH_TO_RIVALS -> Dispatched.class;
+            case RACE_MEMBERS -> MembersOverlapped.class;
             case NO_FAULT -> GateEntered.class;
             case HOLD_STEP, OCCUPY_WORKERS, SATURATE_HOST, HOLD_STEP_ON_EVERY_HOST -> GateOpened.class;
         };

@@ -29,11 +29,13 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Timings;
+import dev.effectcert.proxy.MemberLockstep;
 import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import dev.effectcert.proxy.message.Protocol;
+import dev.effectcert.proxy.message.Rejectability;
 import dev.effectcert.proxy.message.ReleasedMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +75,8 @@ final class FakeCell implements Cell, Interception {
     /** What the experiment asked of the cell, such as "pause 1", "heal pause 1" and "submit 0 to 2". */
     final List<String> calls = new ArrayList<>();
 
+    final FakeLockstep lockstep = new FakeLockstep();
+
     final List<HostFault> faults = new ArrayList<>();
     final List<Message> heldMessages = new ArrayList<>();
     final List<List<String>> releasedRounds = new ArrayList<>();
@@ -85,6 +90,7 @@ final class FakeCell implements Cell, Interception {
     int connectionCount = 2;
     boolean isFaultReverted = true;
     boolean isCompleted;
+    Rejectability rejectability = Rejectability.REJECTABLE;
     private long messageCount;
 
     static final class Response implements PendingResponse {
@@ -232,6 +238,7 @@ final class FakeCell implements Cell, Interception {
                 id,
                 host,
                 "store",
+                OptionalInt.empty(),
                 id,
                 id,
                 id,
@@ -241,7 +248,9 @@ final class FakeCell implements Cell, Interception {
                 Message.Outcome.UNKNOWN,
                 recorder.timeNs,
                 false,
-                content);
+                content,
+                kind == Message.Kind.REQUEST ? rejectability : Rejectability.NEVER,
+                /* isCall= */ false);
     }
 
     private CellFault injectFault(String name, int host) {
@@ -383,6 +392,11 @@ final class FakeCell implements Cell, Interception {
     @Override
     public NodeId getServingMember(int host) {
         return NodeId.ofMember("store", 0);
+    }
+
+    @Override
+    public MemberLockstep startMemberLockstep(CellWorkflow workflow) {
+        return lockstep;
     }
 
     @Override

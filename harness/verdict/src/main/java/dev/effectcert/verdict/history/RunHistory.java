@@ -7,11 +7,13 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.facts.CallFacts;
 import dev.effectcert.verdict.facts.ClaimBounds;
 import dev.effectcert.verdict.facts.ClaimRequests;
 import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFacts;
+import dev.effectcert.verdict.facts.StoreErrorFacts;
 import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Incarnations;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -32,7 +34,9 @@ public record RunHistory(
         Incarnations incarnations,
         ProcessFacts processFacts,
         LinkFacts linkFacts,
-        ConnectionFacts connectionFacts) {
+        StoreErrorFacts storeErrorFacts,
+        ConnectionFacts connectionFacts,
+        CallFacts callFacts) {
 
     /** Reads all streams in parallel. */
     public static RunHistory scanEvidence(EvidenceSource source, Plan plan) {
@@ -63,7 +67,9 @@ public record RunHistory(
                 new Incarnations(run, plan, log),
                 processFacts,
                 linkFacts,
-                new ConnectionFacts(plan, log, clocks, processFacts, linkFacts, streams.getServingMembers()));
+                new StoreErrorFacts(plan, log),
+                new ConnectionFacts(plan, log, clocks, processFacts, linkFacts, streams.getServingMembers()),
+                new CallFacts(log));
     }
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {

@@ -10,6 +10,7 @@ import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.facts.Certainty;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
+import dev.effectcert.verdict.facts.StoreErrorFacts;
 import dev.effectcert.verdict.facts.Tolerances;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Selects what touched one executor of a step, and puts it on that executor's clock. A proof gets no noise. */
@@ -44,6 +46,9 @@ final class FactSelector {
         anomalies = step.indexAckAnomalies();
         claims = new ArrayList<>(step.listHolds());
         claims.removeIf(hold -> hold.kind() == Kind.GATE_HOLD);
+        // The winner of a dispatch owns nothing if a server selects the executor, so its slow submission loses nothing.
+        claims.removeIf(hold ->
+                hold.kind() == Kind.SLOW_CLAIM && history.run().manifest().hasServerAssignment());
     }
 
     /** Returns a new list, without what ended too long before {@code claimNs} to have aged a lease. */
@@ -67,6 +72,12 @@ final class FactSelector {
         claims.forEach(selector);
         history.linkFacts().forEachOfSender(executor, window, selector);
         history.connectionFacts().streamDoubts(executor, window, startNs).forEach(selector);
+        streamStoreErrors(executor, claimNs, activity, window.maxNs()).forEach(selector);
+        if (premises.hasServerAssignment()) {
+            history.callFacts()
+                    .listInterruptedCalls(executor, history.plan().getWorkflowOfStep(step.getStep()))
+                    .forEach(selector);
+        }
         if (premises.dependsOnClocks()) {
             history.processFacts().streamClockSkews().forEach(selector);
         }
@@ -84,6 +95,24 @@ final class FactSelector {
                     .forEach(refusal -> addFact(refusal, agent, window, selected));
         }
         return selected;
+    }
+
+    private Stream<Fact> streamStoreErrors(Sender executor, long claimNs, Activity activity, long endNs) {
+        StoreErrorFacts errors = history.storeErrorFacts();
+        int workflow = history.plan().getWorkflowOfStep(step.getStep()).index();
+        return Stream.concat(
+                Stream.concat(
+                        errors.streamHostFacts(executor),
+                        errors.streamUnavailability(executor, new TimeRange(claimNs, endNs), activity.startNs())),
+                activity.hasAttempts()
+                        ? errors.streamExecutionErrors(
+                                executor,
+                                workflow,
+                                activity.startNs(),
+                                activity.attemptTimesNs().getFirst(),
+                                endNs)
+                        : errors.streamAbandonmentErrors(
+                                executor, workflow, new TimeRange(claimNs, activity.startNs())));
     }
 
     /** An execution that began under its lease, after its host had reconnected, cannot have been lost by the reset. */
@@ -143,9 +172,15 @@ final class FactSelector {
             }
             // The start of a pause is recorded early, and its end late.
             TimeRange paused = pause.period().addMargin(-Tolerances.getPauseMarginNs(timeouts.stallNs()));
-            return history.claimBounds()
-                    .streamArrivalsNs(workflow, executor)
-                    .filter(paused::containsTime)
+            // A repeated call need not have a record of its arrival.
+            LongStream callTimesNs = facts.stream()
+                    .filter(call -> call.kind() == Kind.INTERRUPTED_CALL)
+                    .mapToLong(Fact::getStartNs);
+            return LongStream.concat(
+                            history.claimBounds()
+                                    .streamArrivalsNs(workflow, executor)
+                                    .filter(paused::containsTime),
+                            callTimesNs.filter(pause.period()::containsTime))
                     .mapToObj(arrivalNs -> pause.withPeriod(new TimeRange(pause.getStartNs(), arrivalNs)));
         });
     }
