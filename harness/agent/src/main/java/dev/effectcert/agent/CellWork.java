@@ -6,6 +6,7 @@ import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
+import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.experiment.cell.CellLosses;
 import dev.effectcert.experiment.cell.JobRunner;
@@ -15,6 +16,7 @@ import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +24,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** The one cell of a task. It starts with the first item, which decides its kind. Thread-safe. */
 final class CellWork implements TaskWork {
+    private static final Duration DELAY_RECORD_PERIOD = Duration.ofSeconds(2);
+    // An idle machine measures a few percent, and each record costs the witness a sync.
+    private static final Duration MIN_RECORDED_DELAY = DELAY_RECORD_PERIOD.dividedBy(10);
+
     private final RunContext context;
     private final CellLosses losses;
     private final SupervisedCell cell;
@@ -40,6 +46,7 @@ final class CellWork implements TaskWork {
         cell = workspace.createCell(context);
         runner = cell.createJobRunner(
                 new ExperimentPlanner(context.share().run(), context.plan().getScenarios()));
+        context.tasks().startTask(this::recordSchedulingDelays);
     }
 
     @Override
@@ -101,6 +108,17 @@ final class CellWork implements TaskWork {
     @Override
     public void close() {
         cell.close();
+    }
+
+    /** Saturated processors slow down a recovery without stalling any host. Blocks until the thread is interrupted. */
+    private void recordSchedulingDelays() {
+        while (true) {
+            Waits.sleepFor(DELAY_RECORD_PERIOD);
+            Duration delay = usage.estimateSchedulingDelay(DELAY_RECORD_PERIOD);
+            if (usage.isBusy() && delay.compareTo(MIN_RECORDED_DELAY) >= 0) {
+                context.recordEvent(new SchedulingDelayed(DELAY_RECORD_PERIOD.toNanos(), delay.toNanos()));
+            }
+        }
     }
 
     private void startCell(Job job) {

@@ -32,6 +32,11 @@ public interface Machine {
         return load.getProcessorCount() > getCoreCount() ? getSystem()::getCpuLoad : load;
     }
 
+    /** Returns a meter of the factor, at least 1, by which scheduling delays slow down a thread that computes. */
+    default DoubleSupplier createSlowdownMeter() {
+        return new ProcessorSlowdown();
+    }
+
     default long measureAvailableBytes() {
         // The bean reflects a container's limit, but its free size leaves out reclaimable page cache.
         UnixOperatingSystemMXBean system = getSystem();

@@ -25,6 +25,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
+import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
 import dev.effectcert.evidence.event.Sender;
 import java.util.List;
 import java.util.function.Supplier;
@@ -105,6 +106,22 @@ class RedeliveryTest {
                 .completeWorkflow(20_000)
                 .sendEffect(B, "first", 15_001)
                 .assertReasons(BOUNDED_REDELIVERY, HORIZON_EXCEEDED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "20000, 10000, 3000, HARNESS_STALLED",
+        "20000, 10000, 2999, HORIZON_EXCEEDED",
+        "20000, 19000, 3000, HORIZON_EXCEEDED",
+        "100, 17000, 14000, HORIZON_EXCEEDED"
+    })
+    void shouldDoubtOnlyALateRecoveryThatSchedulingDelaysCover(
+            long completionMs, long recordMs, long delayMs, Reason expected) {
+        scriptCompletedStep()
+                .completeWorkflow(completionMs)
+                .sendEffect(B, "first", 18_000)
+                .addEvent(recordMs, new SchedulingDelayed((delayMs + 1000) * 1_000_000, delayMs * 1_000_000))
+                .assertReasons(BOUNDED_REDELIVERY, expected);
     }
 
     @Test

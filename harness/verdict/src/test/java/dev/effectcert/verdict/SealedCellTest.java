@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -84,6 +85,21 @@ class SealedCellTest {
         assertThat(run.evaluateSingle(1)).isEqualTo(ItemResult.INCONCLUSIVE);
         assertThat(run.judgeTask(1).evaluateItem(WorkIds.forExperiment(later))).isEqualTo(ItemResult.PROCESS_FAILED);
         assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.BLOCKED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, INCONCLUSIVE, RUNNER_BLOCKED, PASS", "100, SETTLED, BLOCKED, BLOCKED"})
+    void shouldRepeatALateRecoveryOnlyIfSchedulingDelaysCoverIt(
+            long delayMs, ItemResult expectedResult, Outcome expectedAlone, Outcome expectedAfterRepetition) {
+        startSingle(run.addCell())
+                .advanceTime(15_500)
+                .addAgentEvents(new SchedulingDelayed(4_000_000_000L, delayMs * 1_000_000))
+                .sendEffect(B, "first")
+                .endExperiment();
+
+        assertThat(run.evaluateSingle(1)).isEqualTo(expectedResult);
+        assertThat(run.judgeRun().outcome()).isEqualTo(expectedAlone);
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expectedAfterRepetition);
     }
 
     @Test

@@ -31,6 +31,9 @@ public sealed interface RunEvent extends Event {
     /** A synchronous write to the disk of the engine's data has waited for the {@code durationNs} before this record. */
     record DiskStalled(long durationNs) implements RunEvent, LabStall {}
 
+    /** In the {@code durationNs} before this record, a thread that computes would have waited {@code delayNs} for a processor. */
+    record SchedulingDelayed(long durationNs, long delayNs) implements RunEvent {}
+
     /** Only in bundles of version 0.4.0: a probe of the deployment has been unanswered for the {@code durationNs} before this record. */
     record ProbeUnanswered(String probe, long durationNs) implements RunEvent {}
 

@@ -35,8 +35,11 @@ public final class CellCapacity {
     private static final double MIN_MEAN_IDLE_SHARE_FOR_CELL = 0.25;
     private static final double IDLE_SHARE_CORE_COUNT = 4;
     private static final double LOAD_SMOOTHING_FACTOR = 0.125;
+    // A pause of the agent during one probe must not hold back the cells for long.
+    private static final double MAX_SLOWDOWN = 16;
     // The rest is left for the load of a main deployment, and for the growth of the cells themselves.
     private static final double MAX_MEMORY_SHARE = 0.5;
+    private static final double MAX_MEMORY_SHARE_WITHOUT_MAIN_WORK = 0.8;
     private static final double MAX_LIMIT_USAGE = 0.5;
     // Only a main deployment opens many further connections.
     private static final double MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK = 0.7;
@@ -46,10 +49,14 @@ public final class CellCapacity {
     private final Machine machine;
     private final LongSupplier freeDiskBytes;
     private final DoubleSupplier loadMeter;
+    private final DoubleSupplier slowdownMeter;
     private final Set<CellTask> cells = new HashSet<>();
     private final Set<MainTask> mainTasks = new HashSet<>();
     private double meanLoad;
-    private long reservedBytes;
+    private volatile double meanSlowdown = 1;
+    /** The available memory when the agent last had no cell. */
+    private long baselineBytes;
+
     private int busyLimit = 1;
 
     /**
@@ -79,6 +86,11 @@ public final class CellCapacity {
 
         public void setSandbox(Sandbox sandbox) {
             this.sandbox = sandbox;
+        }
+
+        /** Returns how much of the last {@code period} a thread that computes would have waited for a processor. */
+        public Duration estimateSchedulingDelay(Duration period) {
+            return Duration.ofNanos((long) (period.toNanos() * (1 - 1 / meanSlowdown)));
         }
 
         public boolean isBusy() {
@@ -123,6 +135,7 @@ public final class CellCapacity {
         this.machine = machine;
         this.freeDiskBytes = freeDiskBytes;
         loadMeter = machine.createLoadMeter();
+        slowdownMeter = machine.createSlowdownMeter();
     }
 
     public static int chooseMaxCellCount(int coreCount) {
@@ -158,6 +171,9 @@ public final class CellCapacity {
     public synchronized Offer measureOffer() {
         double load = loadMeter.getAsDouble();
         meanLoad += LOAD_SMOOTHING_FACTOR * (load - meanLoad);
+        // The probe costs processor time, which an agent without cells need not spend.
+        double slowdown = cells.isEmpty() ? 1 : Math.min(slowdownMeter.getAsDouble(), MAX_SLOWDOWN);
+        meanSlowdown += LOAD_SMOOTHING_FACTOR * (slowdown - meanSlowdown);
         int busyCount = countBusyCells();
         busyLimit = Math.clamp(
                 load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) ? (long) busyCount + getMaxStartingCount() : 0,
@@ -178,8 +194,10 @@ public final class CellCapacity {
     private int countAdmittedStarts(int busyCount) {
         long availableBytes = machine.measureAvailableBytes();
         if (cells.isEmpty()) {
-            reservedBytes = (long) (availableBytes * (1 - MAX_MEMORY_SHARE));
+            baselineBytes = availableBytes;
         }
+        double memoryShare = mainTasks.isEmpty() ? MAX_MEMORY_SHARE_WITHOUT_MAIN_WORK : MAX_MEMORY_SHARE;
+        long reservedBytes = (long) (baselineBytes * (1 - memoryShare));
         long startLimit = Math.min(
                 getMaxStartingCount(),
                 Math.min(
@@ -207,10 +225,10 @@ public final class CellCapacity {
         return (int) cells.stream().filter(cell -> cell.state == state).count();
     }
 
-    /** Before a load, every experiment waits for the traces. Without main work, waiting would help nothing else. */
+    /** Before a load, every experiment waits for the traces. Without main work, each processor that a thread can really get takes a cell. */
     private int getMinBusyCount() {
         return mainTasks.isEmpty()
-                ? machine.getCoreCount()
+                ? (int) Math.ceil(machine.getCoreCount() / meanSlowdown)
                 : mainTasks.stream()
                         .mapToInt(task -> task.isAwaitingScenarios
                                 ? MIN_SCENARIO_CELLS
@@ -222,7 +240,7 @@ public final class CellCapacity {
     private double computeLoadLimit(double idleShare) {
         double sizeFactor =
                 mainTasks.isEmpty() ? Math.min(1, Math.sqrt(IDLE_SHARE_CORE_COUNT / machine.getCoreCount())) : 1;
-        return 1 - idleShare * sizeFactor;
+        return 1 - idleShare * sizeFactor * meanSlowdown;
     }
 
     private int getMaxStartingCount() {

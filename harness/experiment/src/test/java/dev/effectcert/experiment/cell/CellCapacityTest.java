@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.effectcert.experiment.cell.CellCapacity.Offer;
 import dev.effectcert.experiment.cell.CellCapacity.State;
 import dev.effectcert.supervisor.sandbox.Sandbox;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,13 +27,18 @@ class CellCapacityTest {
     }
 
     @Test
-    void shouldLeaveHalfOfTheAvailableMemory() {
+    void shouldLeaveHalfOfTheAvailableMemoryToMainWork() {
         capacity.measureOffer();
         machine.availableMib = 32_600;
 
         addCells(10, State.WORKING);
         assertThat(capacity.measureOffer().cellCount()).isEqualTo(11);
         addCells(1, State.STARTING);
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(11);
+
+        mainTask.close();
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(14);
+        machine.availableMib = 13_400;
         assertThat(capacity.measureOffer().cellCount()).isEqualTo(11);
     }
 
@@ -82,6 +88,20 @@ class CellCapacityTest {
         assertThat(capacity.measureOffer().slotCount()).isEqualTo(22);
         machine.processorLoad = 0.96;
         assertThat(capacity.measureOffer().slotCount()).isEqualTo(16);
+    }
+
+    @Test
+    void shouldTakeFewerJobsWhileThreadsWaitForProcessors() {
+        mainTask.close();
+        addCells(18, State.WORKING);
+        machine.processorLoad = 0.9;
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(22);
+
+        machine.slowdown = 3;
+        IntStream.range(0, 50).forEach(_ -> capacity.measureOffer());
+        assertThat(capacity.measureOffer()).isEqualTo(new Offer(6, 18));
+        assertThat(capacity.addCellTask().estimateSchedulingDelay(Duration.ofSeconds(3)))
+                .isCloseTo(Duration.ofSeconds(2), Duration.ofMillis(10));
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.function.DoubleSupplier;
 /** A machine of 16 cores whose measurements the test sets. */
 final class FakeMachine implements Machine {
     volatile double processorLoad;
+    volatile double slowdown = 1;
     volatile double descriptorUsage;
     volatile long availableMib = 64_000;
 
@@ -17,6 +18,11 @@ final class FakeMachine implements Machine {
     @Override
     public DoubleSupplier createLoadMeter() {
         return () -> processorLoad;
+    }
+
+    @Override
+    public DoubleSupplier createSlowdownMeter() {
+        return () -> slowdown;
     }
 
     @Override

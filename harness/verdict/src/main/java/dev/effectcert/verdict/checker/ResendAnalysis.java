@@ -5,6 +5,7 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Timings;
 import dev.effectcert.verdict.Finding;
@@ -137,7 +138,7 @@ final class ResendAnalysis {
                             : timings.recoveryDeadline().toNanos());
             if (silence.getLengthNs() > allowedNs
                     && silence.subtractRanges(listDelays(previous, resend)).stream()
-                            .anyMatch(gap -> gap.getLengthNs() > allowedNs)) {
+                            .anyMatch(gap -> gap.getLengthNs() - sumSchedulingDelaysNs(gap, resend) > allowedNs)) {
                 String predicate = "was sent again by "
                         + Messages.formatSender(resend.event().sender()) + " after "
                         + Messages.formatDuration(silence.getLengthNs()) + " of silence; the limit is "
@@ -164,6 +165,18 @@ final class ResendAnalysis {
                     .forEach(period -> delays.add(clocks.convertRange(period, attempt.getAgent(), agent)));
         }
         return delays;
+    }
+
+    /** A recovery computes, as when it replays a history. A resend after completion only waits, so a run queue cannot delay it. */
+    private long sumSchedulingDelaysNs(TimeRange gap, Recorded<Attempt> resend) {
+        if (!isExcuse.test(Fact.Kind.AGENT_STALL) || isAfterCompletion(resend)) {
+            return 0;
+        }
+        return history.log().listEvents(SchedulingDelayed.class, resend.getAgent()).stream()
+                .filter(record ->
+                        record.timeNs() - record.event().durationNs() >= gap.minNs() && record.timeNs() <= gap.maxNs())
+                .mapToLong(record -> record.event().delayNs())
+                .sum();
     }
 
     private List<TimeRange> convertPeriods(Stream<Fact> disturbances, int agent) {

@@ -110,7 +110,13 @@ public final class JudgedCell {
         boolean hasLongStall = checker.hasLongStall();
         return findings.stream()
                 .noneMatch(ranked -> ranked.retention() != Retention.COUNTED
-                        && ResultTable.isDisturbance(ranked.finding().reason(), hasLongStall));
+                        && (ResultTable.isDisturbance(ranked.finding().reason(), hasLongStall)
+                                || isResendDelayedByLab(ranked)));
+    }
+
+    private static boolean isResendDelayedByLab(RankedFinding ranked) {
+        return ranked.requirement() == Requirement.BOUNDED_REDELIVERY
+                && ranked.finding().reason() == Reason.HARNESS_STALLED;
     }
 
     /** Returns the failure of a process that stopped the cell. It names the last experiment, if one had started. */
