@@ -171,7 +171,9 @@ public final class LocalRun {
                         null);
             }
         }
-        InterruptedRun.deleteFrom(outputDirectory);
+        if (result.isPublished()) {
+            InterruptedRun.deleteFrom(outputDirectory);
+        }
         // The witness holds the only copy of whatever the bundle lacks.
         if (result.verdict().getResult(Requirement.EVIDENCE_COMPLETE).status() != Status.RUNNER_BLOCKED) {
             PathUtils.deleteDirectory(labDirectory);

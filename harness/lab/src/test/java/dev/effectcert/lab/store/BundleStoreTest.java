@@ -152,7 +152,7 @@ class BundleStoreTest {
 
         BundleStore.StoredBundle stored = store.storeBundle(aborted, directory.resolve("judged"));
 
-        assertThat(stored.witnessBytes())
+        assertThat(stored.witnessBytes().get("run-2"))
                 .isEqualTo(Map.of(stream, batches.getLast().getOffset()));
         assertRestoresEveryFile(stored.archiveDigest());
     }
@@ -192,7 +192,7 @@ class BundleStoreTest {
 
         BundleStore.StoredBundle stored = store.storeBundle(bundle, directory.resolve("judged"));
 
-        assertThat(stored.witnessBytes()).isEmpty();
+        assertThat(stored.witnessBytes()).isEqualTo(Map.of(RUN.runId(), Map.of()));
         assertThat(store.restoreBundle(stored.archiveDigest(), directory).findAlterations())
                 .isEmpty();
     }

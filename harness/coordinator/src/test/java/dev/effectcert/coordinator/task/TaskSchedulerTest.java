@@ -1,0 +1,121 @@
+package dev.effectcert.coordinator.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.agent.api.task.AgentCapacity;
+import dev.effectcert.agent.api.task.TaskMember;
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkReport;
+import dev.effectcert.evidence.Phase;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TaskSchedulerTest {
+    private static final TaskMember AGENT = new TaskMember("agent", 1);
+    private static final WorkItem MAIN = new WorkItem("main", 1);
+    private static final WorkReport REPORT = new WorkReport(false, false, List.of());
+
+    private final TaskTable table = new TaskTable(new TaskPorts.Records(List.of(), List.of()));
+    private AgentCapacity capacity = new AgentCapacity(4, 4, 8, 2);
+    private int finishedPhaseCount;
+
+    @Test
+    void shouldStartCellsOnlyAfterTheControlsOfTheMainWork() {
+        addRun("run", "red", ScheduledRun.LoadPolicy.PAUSES_OWN_CELLS, MAIN);
+        scheduleItems();
+        finishedPhaseCount = Phase.SEQUENCE.indexOf(Phase.CONTROLS);
+        scheduleItems();
+        assertThat(countRunningCells("run")).isZero();
+
+        finishedPhaseCount++;
+        scheduleItems();
+
+        assertThat(countRunningCells("run")).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"AFTER_CELLS, true, 4, true", "PAUSES_OWN_CELLS, false, 0, false", "EXCLUSIVE, true, 0, false"})
+    void shouldSeparateTheLoadFromTheCellsAndKeepIdleOnes(
+            ScheduledRun.LoadPolicy policy, boolean awaitsRunningItems, int nextItemCount, boolean awaitsQueuedItems) {
+        addRun("run", "red", policy, MAIN);
+        finishedPhaseCount = TaskDriver.LOAD_INDEX - 1;
+        scheduleItems();
+        TaskRecord main = table.listUnjudgedTasks().getFirst();
+        finishedPhaseCount++;
+        assertThat(scheduleItems().withholdsLoad(main)).isEqualTo(awaitsRunningItems);
+
+        reportCellItems();
+
+        assertThat(scheduleItems().withholdsLoad(main)).isEqualTo(awaitsQueuedItems);
+        assertThat(countRunningCells("run")).isEqualTo(nextItemCount);
+        assertThat(table.listUnjudgedTasks()).hasSize(5).allMatch(task -> task.state() == TaskRecord.State.WORKING);
+    }
+
+    @Test
+    void shouldStartMainWorkOnlyWhereItsHostsFit() {
+        capacity = new AgentCapacity(4, 4, 15, 2);
+        addRun("first", "red", ScheduledRun.LoadPolicy.EXCLUSIVE, MAIN);
+        addRun("second", "red", ScheduledRun.LoadPolicy.EXCLUSIVE, MAIN);
+        scheduleItems();
+        assertThat(table.listUnjudgedTasks()).hasSize(1);
+
+        capacity = new AgentCapacity(4, 4, 16, 2);
+        scheduleItems();
+
+        assertThat(table.listUnjudgedTasks()).hasSize(2);
+    }
+
+    @Test
+    void shouldDrainCellsOfAFullMachineOnlyUpToAnotherTeamsShare() {
+        addRun("early", "red", ScheduledRun.LoadPolicy.EXCLUSIVE);
+        scheduleItems();
+        addRun("late", "blue", ScheduledRun.LoadPolicy.EXCLUSIVE);
+        for (int pass = 0; pass < 3; pass++) {
+            reportCellItems();
+            scheduleItems();
+        }
+
+        assertThat(countRunningCells("early")).isEqualTo(2);
+        assertThat(table.listUnjudgedTasks())
+                .filteredOn(task -> task.state() == TaskRecord.State.DRAINING)
+                .hasSize(2);
+    }
+
+    private void addRun(String runId, String team, ScheduledRun.LoadPolicy policy, WorkItem... mainItems) {
+        List<WorkItem> items = Stream.concat(
+                        Stream.of(mainItems),
+                        IntStream.range(0, 40).mapToObj(index -> new WorkItem("cell-" + index, 0)))
+                .toList();
+        table.activateRun(
+                new ScheduledRun(runId, team, Instant.EPOCH, items, List.of(8), policy, Duration.ofHours(1)), 0);
+    }
+
+    private TaskScheduler scheduleItems() {
+        var _ = table.takeChanges();
+        TaskScheduler scheduler = new TaskScheduler(
+                table, List.of(new AgentTable.Machine(AGENT, capacity)), 0, _ -> OptionalInt.of(finishedPhaseCount));
+        scheduler.scheduleItems();
+        return scheduler;
+    }
+
+    private void reportCellItems() {
+        listRunningCells().forEach(cell -> table.putTask(cell.withReport(REPORT)));
+    }
+
+    private long countRunningCells(String runId) {
+        return listRunningCells()
+                .filter(cell -> cell.id().runId().equals(runId))
+                .count();
+    }
+
+    private Stream<TaskRecord> listRunningCells() {
+        return table.listUnjudgedTasks().stream().filter(task -> !task.hasMainWork() && task.hasRunningItem());
+    }
+}
