@@ -34,18 +34,16 @@ class LabDiskFaultTest {
             runOnDisk(lab, first, FILL_DISK);
             runOnDisk(lab, LabFixture.AGENT, FILL_DISK);
             LabFixture.waitUntil(
-                    "the first verdict", () -> lab.client.getRun(runId).state().isFinal());
-            Completion aborted = lab.client.getRun(runId).completion();
-            assertThat(aborted.outcome()).as(aborted.summary()).isEqualTo(Outcome.RUNNER_BLOCKED);
-            assertThat(aborted.abortCause()).contains("free bytes");
-            assertThat(lab.client.getRun(aborted.rerunId()).problem()).contains("healthy agents");
+                    "the wait for an agent",
+                    () -> String.valueOf(lab.client.getRun(runId).problem()).contains("no healthy agent"));
             assertThat(lab.client.getLab().coordinator()).isEqualTo(second);
 
             runOnDisk(lab, first, "rm $0/filler");
             runOnDisk(lab, LabFixture.AGENT, "rm $0/filler");
             runOnDisk(lab, second, "until mount --options remount,bind,ro $0; do sleep 0.1; done");
-            Completion rerun = lab.awaitRun(runId).completion();
-            assertThat(rerun.outcome()).as(rerun.summary()).isEqualTo(Outcome.PASS);
+            RunStatus run = lab.awaitRun(runId);
+assertThat(run.runId()).isEqualTo(runId);
+assertThat(run.completion().outcome()).as(run.completion().summary()).isEqualTo(Outcome.PASS);
             assertThat(lab.client.getLab().coordinator()).isEqualTo(first);
             assertThat(lab.requestInternal(second, "/health")).contains("disk-failing");
 

@@ -56,7 +56,7 @@ class LabPartitionTest {
     }
 
     @Test
-    void shouldPlaceNoRerunOnAnAgentThatIsCutOffFromTheWitnesses() throws Exception {
+    void shouldRepeatNoTaskOnAnAgentThatIsCutOffFromTheWitnesses() throws Exception {
         try (LabFixture lab = new LabFixture(directory, "outageTimeout: 30s", Duration.ofSeconds(10))) {
             lab.addSecondAgent();
             for (String witness : LabFixture.WITNESSES) {
@@ -72,22 +72,25 @@ class LabPartitionTest {
             String runId = lab.submitVariant("unmodified");
             startNode(lab, LabFixture.SECOND_AGENT, _ -> true);
 
-            assertThat(lab.awaitRun(runId).hostsByAgent()).containsOnlyKeys(LabFixture.SECOND_AGENT);
+            lab.awaitStage(runId, "races");
+            assertThat(lab.client.getRun(runId).hostsByAgent()).containsOnlyKeys(LabFixture.SECOND_AGENT);
+            assertThat(lab.awaitRun(runId).runId()).isEqualTo(runId);
         }
     }
 
     /** No coordinator relays another's calls to an agent. */
     @Test
-    void knownIssueRunIsAbortedIfNoCoordinatorReachesAllAgentsInUse() throws Exception {
+    void knownIssueRunWaitsIfNoCoordinatorReachesEnoughAgents() throws Exception {
         try (LabFixture lab = new LabFixture(directory, "outageTimeout: 30s", Duration.ofSeconds(10))) {
             String runId = startRunAndSplitAgents(lab, 4);
 
-            LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).completion() != null);
+            LabFixture.waitUntil(
+                    "the verdict, or a problem",
+                    () -> lab.client.getRun(runId).completion() != null || lab.client.getRun(runId).problem() != null);
 
-            Completion completion = lab.client.getRun(runId).completion();
-            assertThatThrownBy(() -> assertThat(completion.outcome()).isEqualTo(Outcome.PASS))
-                    .isInstanceOf(AssertionError.class);
-            assertThat(completion.abortCause()).contains("did not answer");
+            RunStatus run = lab.client.getRun(runId);
+            assertThatThrownBy(() -> assertThat(run.completion()).isNotNull()).isInstanceOf(AssertionError.class);
+            assertThat(run.problem()).contains("no healthy agent has room");
         }
     }
 

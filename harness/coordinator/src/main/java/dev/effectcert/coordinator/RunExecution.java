@@ -55,7 +55,8 @@ public final class RunExecution implements AutoCloseable {
     private final Path outputDirectory;
     private final TaskCoordinator coordinator;
     private final Placement placement;
-    private final RunJudge judge;
+    private final WitnessClient witness;
+private final RunJudge judge;
     private final ProgressReporter reporter;
     private final RunTasks tasks;
 
@@ -76,8 +77,7 @@ public final class RunExecution implements AutoCloseable {
 
         List<Address> witnesses =
                 placement.shards().stream().flatMap(List::stream).toList();
-        WitnessClient witness =
-                new WitnessClient(context.vertx(), context.credentials(), new WitnessTopology(witnesses));
+        witness = new WitnessClient(context.vertx(), context.credentials(), new WitnessTopology(witnesses));
         judge = new RunJudge(witness, run, plan, outputDirectory, context.outageTimeout());
         reporter = new ProgressReporter(plan, listener);
         tasks = new RunTasks(coordinator, registration, plan, files, judge, reporter);
@@ -216,7 +216,10 @@ public final class RunExecution implements AutoCloseable {
     }
 
     private Bundle exportEvidence() throws IOException {
-        return judge.exportEvidence(coordinator.getStore().listTasks(run.runId()));
+        List<TaskRecord> judgedTasks = coordinator.getStore().listTasks(run.runId());
+        return judgedTasks.isEmpty() && files.predatesUpgrade()
+                ? new EarlierEvidence(context, witness, run, plan).exportEvidence(outputDirectory.resolve(EVIDENCE_DIRECTORY))
+                : judge.exportEvidence(judgedTasks);
     }
 
     /**
