@@ -3,7 +3,7 @@
 **Problem.** A run is one whole. Agent 0 holds its queue in memory and decides its seal, its agents are fixed at registration, and one quiet window serves every deployment. So the loss of an agent with
 hosts discards the run, a lost cell agent discards all its finished experiments, and finished cells idle until the end. DBOS took 721 s on one machine and 2,786 s on a lab with twice the cores.
 
-**State.** The scheduling core and its simulation exist. Nothing in the product calls them; [the steps](#migration) that do are below. The present `PhaseDriver` and `SealProtocol` are not simulated, since those steps delete them.
+**State.** `effectcert run` and the lab both use one `TaskLoop`. [The switch](#the-switch) lists what changed from the first design.
 
 ## Decisions
 
@@ -25,12 +25,12 @@ the run needs the follow-ups of both.
 | The grant and its end are stored, and renewals are replies that the coordinator counts in memory | Chosen. A successor starts each timeout again |
 
 A revoked task may keep running, but its streams are fenced before they are judged, so it can acknowledge nothing that the verdict lacks. A record names each member's process, so a restarted agent never writes a stream twice.
-Timeouts count only the time in which the loop ran: a pause of the coordinator or the registry revokes nothing. An agent that fails a task gets none for one lease timeout, doubling up to 64. Without that,
+Timeouts count only the time in which the loop ran: a pause of the coordinator or the registry revokes nothing. An agent that fails a task gets none for one lease timeout, doubling up to 64, unless no other agent can take one. Without that,
 one broken disk used up all six attempts of an item, since its agent was always the emptiest.
 
 ### Orders are whole states
 
-Each step sends each agent all its tasks with their goals, numbered by epoch and sequence. There is no command to lose or repeat, and a task that is absent is stopped. The cost is a request for each agent every 250 ms.
+Each step sends each agent all its tasks with their goals, numbered by epoch and sequence. There is no command to lose or repeat, and a task that is absent is stopped. The cost is a request for each agent every 100 ms, or 500 ms in an idle lab.
 
 ### Store, then act
 
@@ -59,8 +59,19 @@ The cancellation and the outcome share one document, which orders them.
 
 ### Placement
 
-The team with the fewest slots goes next. Between equal teams an idle cell wins, or each item would start a new cell. Main work reserves whole machines: their cells end their items and drain, and the machines
-return to the cells when the main work is reported, not at its seal. Reservations are in memory, since losing one only delays.
+The team with the fewest slots goes next. Between equal teams an idle cell wins, or each item would start a new cell. A full machine drains idle cells for another team, up to an equal share.
+Every draining cell counts as that team's room, or all cells would be drained during the first one's window.
+
+The first design gave main work whole machines. That would have run the main work of small runs one after another on a large agent, and left one machine's cells idle until the load had ended.
+Now main work starts in the order of submission wherever its hosts fit, and only its load is kept apart:
+
+| Run | The load waits for | During the load |
+|---|---|---|
+| Only scenarios, as under `quick` | All of its cell items | Nothing is paused |
+| Over 100,000 steps, in a lab | The running items on its machines | Those machines begin no item of any run |
+| Any other | Nothing, since one item of DBOS can take 70 s | Those machines begin no item of this run |
+
+Cells start once the controls have passed, so an engine that cannot start fails once and not in every cell.
 
 ## The simulation
 
@@ -88,27 +99,26 @@ What it found:
 Twelve mutations at the boundaries run in CI, at least one for each check. Twenty one-line mutations of the production code were also tried once. Sixteen failed the tests at first. The others removed the pause correction,
 the wait before acknowledging a cancellation, the waiting run's turn, and the rejection of replies from an earlier round. Each now has a test. Two others were caught by one seed only, and survived once a fix had changed the histories, so `TaskDriverTest` and `TaskLoopTest` script such rare cases.
 
-Not simulated: a restored registry, the installation of builds, logs, and a judge that ends its coordinator.
+Those figures are of the first design of the placement, with steps of 250 ms. Not simulated: a restored registry, the installation of builds, logs, and a judge that ends its coordinator.
 
-## Migration
+## The switch
 
-Each step can be released by itself.
+`PhaseDriver`, `SealProtocol`, `RunSealer`, `CellAgents`, `AgentGroup` and the checkpoint are gone. These decisions differ from the plan, or were open in it.
 
-| Step | Classes | Change |
+| Question | Options | Chosen |
 |---|---|---|
-| 1. Streams of a task | `RunDescription`, `GatewayConfig`, `WitnessClient` | A task's streams use the run id `RUN-tN`, with the member index as the agent, so the witness's format stays. `listStreams` moves to the task's record. `PeerSync` and `EvidenceMonitor` must first cost nothing for a closed stream |
-| 2. A bundle of tasks | `Bundle`, `BundleWriter`, `EvidenceExporter`, `BundleStore`, `RunVerifier` | One directory for each task, and an index of their records. A format-5 bundle reads as one task |
-| 3. Judge a task | `Judge`, `RunHistory`, `ResultTable`, `CoverageChecker` | `judgeTask` returns results and mergeable rows. A lost task is cut at the last point where all its streams are complete: the survivors of a lost member repeat steps with no loss on record. The merge derives the plan from the traces again, since a report is no evidence. Delete `CellAgentFindings`, `isDropped` and `ConfirmedSeals` |
-| 4. `TaskDeployment` | `RunSession`, `PhaseQueue`, `PhaseRunner`, `Experiments`, `CellPool`, `QuietTracker` | Split the session into a main and a cell deployment. They keep the drain deadline, and `QuietTracker` counts its restarts. Each needs a gateway; measure its threads, and share event loops if necessary. `CellCapacity` becomes `AgentCapacity` |
-| 5. Items | `ExperimentScheduler`, `ExperimentSelector`, `JobQueue` | Planning becomes a pure function to items, whose content is an immutable document named by its id. The retry rules become `needsRetry`. Delete `RemoteScheduler` and `JobSource` |
-| 6. `TaskPorts` | `RegistrySession`, `AgentServer`, `HttpAgentClient`, `SharedJudge`, `CrashCounter` | Documents `task/RUN/N`, one sync endpoint, `recoverStream`, and the judge's limits for each task. An agent fetches the run's description and build when it first sees a task. Logs are collected before a task is stopped |
-| 7. Switch | `LocalRun`, `RunScheduler`, `RunWorker`, `RunExecution`, `NodeMonitor`, `QueueForecast` | One loop for each epoch. `RunExecution` keeps the publication, the signature and the report, and the stored outcome becomes `publishVerdict`. Delete `PhaseDriver`, `SealProtocol`, `RunSealer`, `CellAgents`, `AgentGroup`, `OutageDetector`, `RunTable`, `AgentPool` and `FairQueue` |
-| 8. Resume | `LocalRun`, `OutputDirectories` | Keep `lab/`, and acquire the next epoch. The restarted agents lose only their unsealed tasks |
+| Who decides the outcome? | The loop's tally of results, or the judge | The judge, from the bundle alone, so that `verify` agrees by construction. The loop's outcome only ends the scheduling |
+| How does an agent learn an item? | It fetches a document by the id, or the order carries the item | The order. Agents need no access to the registry. The registry keeps each item once, and a task's record holds indexes: a trace's 1,000 follow-ups are 350 kB, above a document's limit |
+| Do queued runs enter the loop? | All of them, or only admitted ones | Only admitted ones. An active run holds its plan and its builds, and a queue can have 4,000 runs. So `FairQueue` and `AgentPool` remain, for admission and the forecast, and share `HostPlacement` with the scheduler |
+| Task numbers after a restore | Check the witness before each task; draw random numbers; a receipt for each task; a range for each execution | A range of 100,000, counted by the start marks beside the receipts. The witness's first shard is restored too, so it proves nothing, and a receipt for each task costs a sync on every node |
+| Epochs after a restore | Agents would refuse the lower ones until their restart | An offset in the registry. A refused coordinator raises it, and only the holder of the lease can write it |
+| A witness shard without a majority | End the run, as before, or wait | A lab waits, and shows why. A cancelled run and a local one end without the missing seals |
+| A failure in every attempt | Six attempts for each of 3,000 items, or an abort | The sixth lost attempt at one item aborts the run |
+| A cancelled task's window | All of it, or `outageTimeout` | `outageTimeout`, after which it is fenced. Main work that has submitted nothing is fenced at once |
+| Records of a finished run | Keep them, reuse keys, or delete them | The registry got a command that deletes a prefix. Only the streams' sizes stay, compressed, since a purge needs the tasks' names |
+| How does an agent join? | Coordinators read the config again, or agents announce themselves | Announcements, so no file has to reach the coordinators. Receipts stay on the configured nodes, since their quorum needs a fixed set |
 
-Open before step 7:
+A local run restarts an agent that exits, since it has only one by default. Its resumption needs no mechanism of its own: the command keeps `lab/`, starts the nodes on new ports, and acquires the next epoch.
+It knows that the old agents have ended, and so does not wait for their leases.
 
-- After a restore, the registry would reuse task numbers. The receipts must cover them, as they do the start of a run today.
-- Main work names only a number of machines. It needs hosts and memory for each, and a place for its services.
-- On one machine, cells would wait for all of the main work. Today they use the time before the load, so the reservation should begin with the load.
-- The whole window of a cancelled task is awaited. Today `outageTimeout` limits it.
-- Items are queued in the order of the plan. `JobQueue` starts the longest kinds first.
+Not done: a main task's services have no machine of their own, unstarted workflows do not move away from a slow agent, and logs are collected only at the end of a run.

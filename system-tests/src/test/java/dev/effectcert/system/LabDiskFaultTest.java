@@ -2,7 +2,7 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.verdict.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,8 +42,10 @@ class LabDiskFaultTest {
             runOnDisk(lab, LabFixture.AGENT, "rm $0/filler");
             runOnDisk(lab, second, "until mount --options remount,bind,ro $0; do sleep 0.1; done");
             RunStatus run = lab.awaitRun(runId);
-assertThat(run.runId()).isEqualTo(runId);
-assertThat(run.completion().outcome()).as(run.completion().summary()).isEqualTo(Outcome.PASS);
+            assertThat(run.runId()).isEqualTo(runId);
+            assertThat(run.completion().outcome())
+                    .as(run.completion().summary())
+                    .isEqualTo(Outcome.PASS);
             assertThat(lab.client.getLab().coordinator()).isEqualTo(first);
             assertThat(lab.requestInternal(second, "/health")).contains("disk-failing");
 

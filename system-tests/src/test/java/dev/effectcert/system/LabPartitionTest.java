@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.lab.api.Build;
-import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunRequest;
-import dev.effectcert.verdict.Outcome;
+import dev.effectcert.lab.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +85,8 @@ class LabPartitionTest {
 
             LabFixture.waitUntil(
                     "the verdict, or a problem",
-                    () -> lab.client.getRun(runId).completion() != null || lab.client.getRun(runId).problem() != null);
+                    () -> lab.client.getRun(runId).completion() != null
+                            || lab.client.getRun(runId).problem() != null);
 
             RunStatus run = lab.client.getRun(runId);
             assertThatThrownBy(() -> assertThat(run.completion()).isNotNull()).isInstanceOf(AssertionError.class);

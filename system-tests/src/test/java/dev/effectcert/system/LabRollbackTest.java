@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunRequest;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -140,6 +143,40 @@ class LabRollbackTest {
         }
     }
 
+    /** The agent has seen a higher epoch and further tasks than the restored registry has. */
+    @Test
+    void shouldReuseNoTaskNumberOfARunThatWasRunningAtTheTimeOfTheBackup() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 20s")) {
+            lab.startNodes();
+            String runId = lab.submitVariant("unmodified");
+            String active = lab.awaitStage(runId, "hosts");
+            backUpShard(lab);
+            lab.replaceDisk(active);
+            lab.replaceDisk(lab.awaitStage(runId, "scenarios"));
+            lab.client.getLab();
+            Set<String> earlierTasks =
+                    Set.of(directory.resolve("agent-0/runs/" + runId).toFile().list());
+
+            restoreShard(lab);
+            for (String coordinator : LabFixture.COORDINATORS) {
+                lab.startNode(coordinator);
+            }
+            RunStatus run = lab.awaitRun(runId);
+
+            assertThat(run.runId()).isEqualTo(runId);
+            assertThat(run.completion().outcome())
+                    .as(run.completion().summary())
+                    .isEqualTo(Outcome.PASS);
+            assertThat(Bundle.open(lab.fetchVerifiedResults(runId).resolve("evidence"))
+                            .listTasks())
+                    .filteredOn(task -> !task.listCompleteSeals().isEmpty())
+                    .extracting(task ->
+                            RunDescription.formatTaskDirectory(task.getRun().findTaskNumber()))
+                    .isNotEmpty()
+                    .doesNotContainAnyElementsOf(earlierTasks);
+        }
+    }
+
     @Test
     void shouldSignNoSecondVerdictOfARunThatWasQueuedOnAClockThatIsAhead() throws Exception {
         Optional<Path> library = Libfaketime.findLibrary();
@@ -242,6 +279,8 @@ class LabRollbackTest {
                     () -> lab.getNode("coordinator-0").readStderr().contains("is in stage hosts"));
             backUpShard(lab);
             lab.killNode(LabFixture.AGENT);
+            lab.client.cancelRun(runId);
+
             awaitRefusedPublication(lab, runId);
 
             lab.startNode(LabFixture.AGENT);
@@ -376,8 +415,9 @@ class LabRollbackTest {
                 lab.deleteCertificate(witness);
             }
             lab.editConfig("(witness-., address: \"127.0.0).1", "$1.2");
-
             lab.startNodes();
+            // The build is lost too, so each further attempt would wait for it.
+            lab.client.cancelRun(runId);
 
             LabFixture.waitUntil("the verdict", () -> lab.client.getRun(runId).completion() != null);
             Verdict verdict = Verdict.decodeJson(
@@ -407,7 +447,7 @@ class LabRollbackTest {
             CommandProcess.runCommand(
                     directory, "fetch " + runId + " --output partial --lab credentials/clients/red.yaml", 64);
 
-            Path stream = directory.resolve("partial/evidence/agent0-lane0-shard0.stream");
+            Path stream = directory.resolve("partial/evidence/task-0/agent0-lane0-shard0.stream");
             assertThat(stream).exists();
             CommandProcess.runCommand(directory, PURGE + runId, 64);
             Files.move(stream, directory.resolve("moved"));

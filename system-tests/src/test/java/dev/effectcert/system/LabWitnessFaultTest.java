@@ -2,6 +2,7 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.event.DeliveryEvent;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
@@ -96,8 +98,21 @@ class LabWitnessFaultTest {
 
     /** Each delivery is recorded at least as often as the engine saw it acked, and at most as often as it was sent. */
     private static void assertAcksAreInEvidence(Path output) throws IOException {
+        List<Bundle> mainTasks = Bundle.open(output.resolve("evidence")).listTasks().stream()
+                .filter(task -> task.getRun().hasMainDeployment())
+                .toList();
+        assertThat(mainTasks).isNotEmpty();
+        for (Bundle task : mainTasks) {
+            assertAcksAreInTask(
+                    task,
+                    output.resolve(
+                            "logs",
+                            RunDescription.formatTaskDirectory(task.getRun().findTaskNumber())));
+        }
+    }
+
+    private static void assertAcksAreInTask(Bundle evidence, Path logDirectory) throws IOException {
         Map<String, Integer> attemptCounts = new HashMap<>();
-        Bundle evidence = Bundle.open(output.resolve("evidence"));
         for (StreamId stream : evidence.getRun().listStreams()) {
             evidence.readStream(stream, record -> {
                 if (record.event() instanceof DeliveryEvent.Attempt attempt) {
@@ -105,7 +120,7 @@ class LabWitnessFaultTest {
                 }
             });
         }
-        GroundTruth truth = new GroundTruth(output.resolve("logs"), evidence.getPlan());
+        GroundTruth truth = new GroundTruth(logDirectory, evidence.getPlan());
         Map<String, Integer> sendCounts = sumByDeliveryId(truth.sendCounts);
         assertThat(sumByDeliveryId(truth.ackCounts))
                 .isNotEmpty()

@@ -77,7 +77,7 @@ final class AgentConnection {
                     .filter(id -> id.runId().equals(runId))
                     .forEach(id -> current.add(describeWaitingTask(id, reply.sequence(), failure)));
         }
-        statuses = current;
+        statuses = reply.statuses();
         return new SyncReply(reply.sequence(), reply.incarnation(), capacityLimit.apply(reply.capacity()), current);
     }
 

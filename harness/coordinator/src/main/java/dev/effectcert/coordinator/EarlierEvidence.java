@@ -1,5 +1,17 @@
 package dev.effectcert.coordinator;
 
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.bundle.BundleWriter;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.witness.WitnessClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /** Exports the evidence of a run that a version without tasks had begun. It is kept for its team, and is not judged. */
 record EarlierEvidence(CoordinatorContext context, WitnessClient witness, RunDescription run, Plan plan) {

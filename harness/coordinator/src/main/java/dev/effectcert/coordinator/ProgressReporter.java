@@ -64,7 +64,12 @@ final class ProgressReporter {
                 .estimateRemainingTime(phase, totals, System.nanoTime())
                 .orElse(quietRemaining);
         listener.accept(new RunProgress(
-                selectStage(run, phase, items, leased), totals, quietRemaining, remaining, violation, null));
+                selectStage(run, phase, items, leased, mainStatuses),
+                totals,
+                quietRemaining,
+                remaining,
+                violation,
+                null));
     }
 
     /** Has no effect after {@link #reportPublished}. */
@@ -94,11 +99,12 @@ final class ProgressReporter {
                 : phase;
     }
 
-    private static String selectStage(ScheduledRun run, Phase phase, ItemCounts items, List<TaskRecord> leased) {
+    private static String selectStage(
+            ScheduledRun run, Phase phase, ItemCounts items, List<TaskRecord> leased, List<TaskStatus> mainStatuses) {
         if (run.isAborted()) {
             return "aborting";
         }
-        if (leased.isEmpty()) {
+        if (leased.isEmpty() || (items.hasMainWork() && mainStatuses.isEmpty())) {
             return phase == Phase.QUIET ? "judging" : RunProgress.STARTING.stage();
         }
         return phase == Phase.HEALING && !items.hasMainWork()

@@ -3,6 +3,7 @@ package dev.effectcert.coordinator;
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.coordinator.CrashCounter.Task;
 import dev.effectcert.coordinator.task.ScheduledRun;
+import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Plan;
@@ -56,7 +57,7 @@ public final class RunExecution implements AutoCloseable {
     private final TaskCoordinator coordinator;
     private final Placement placement;
     private final WitnessClient witness;
-private final RunJudge judge;
+    private final RunJudge judge;
     private final ProgressReporter reporter;
     private final RunTasks tasks;
 
@@ -218,7 +219,8 @@ private final RunJudge judge;
     private Bundle exportEvidence() throws IOException {
         List<TaskRecord> judgedTasks = coordinator.getStore().listTasks(run.runId());
         return judgedTasks.isEmpty() && files.predatesUpgrade()
-                ? new EarlierEvidence(context, witness, run, plan).exportEvidence(outputDirectory.resolve(EVIDENCE_DIRECTORY))
+                ? new EarlierEvidence(context, witness, run, plan)
+                        .exportEvidence(outputDirectory.resolve(EVIDENCE_DIRECTORY))
                 : judge.exportEvidence(judgedTasks);
     }
 
