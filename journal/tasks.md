@@ -25,7 +25,7 @@ the run needs the follow-ups of both.
 | The grant and its end are stored, and renewals are replies that the coordinator counts in memory | Chosen. A successor starts each timeout again |
 
 A revoked task may keep running, but its streams are fenced before they are judged, so it can acknowledge nothing that the verdict lacks. A record names each member's process, so a restarted agent never writes a stream twice.
-Timeouts count only the time in which the loop ran: a pause of the coordinator or the registry revokes nothing. An agent that fails a task gets none for one lease timeout, doubling up to 64, unless no other agent can take one. Without that,
+Timeouts count only the time in which the loop ran: a pause of the coordinator or the registry revokes nothing. An agent that fails a task gets none of that run for one lease timeout, doubling up to 64, unless no other agent can take one. Without that,
 one broken disk used up all six attempts of an item, since its agent was always the emptiest.
 
 ### Orders are whole states

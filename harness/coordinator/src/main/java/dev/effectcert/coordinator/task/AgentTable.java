@@ -6,28 +6,32 @@ import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.protocol.config.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The agents that have joined, and how long each has been silent. Confined to one thread. */
 final class AgentTable {
     private static final int MAX_BACKOFF_SHIFT = 6;
 
-    /** An agent that can take tasks. */
-    record Machine(TaskMember member, AgentCapacity capacity) {}
+    /** An agent that can take tasks, except those of {@code excludedRunIds}. */
+    record Machine(TaskMember member, AgentCapacity capacity, Set<String> excludedRunIds) {}
+
+    private record Backoff(int failureCount, long endNs) {}
 
     private static final class AgentEntry {
         @Nullable
         SyncReply reply;
 
         long lastContactNs;
-        int failureCount;
-        long backoffEndNs;
+        final Map<String, Backoff> backoffsByRun = new HashMap<>();
 
         AgentEntry(long nowNs) {
             lastContactNs = nowNs;
@@ -88,19 +92,27 @@ final class AgentTable {
                 : Optional.empty();
     }
 
-    /** An agent that fails its tasks is always the emptiest, so without a backoff it would use up every item's attempts. */
-    void recordFailure(String agent, long nowNs) {
-        AgentEntry entry = entries.get(agent);
-        if (entry != null && nowNs >= entry.backoffEndNs) {
-            entry.backoffEndNs = nowNs + (leaseTimeoutNs << Math.min(entry.failureCount++, MAX_BACKOFF_SHIFT));
+    /**
+     * An agent that fails its tasks is always the emptiest, so without a backoff it would use up every item's attempts. The cause may
+     * be the run, so the backoff applies to no other.
+     */
+    void recordFailure(String agent, String runId, long nowNs) {
+        Map<String, Backoff> backoffs = Objects.requireNonNull(entries.get(agent)).backoffsByRun;
+        Backoff last = backoffs.getOrDefault(runId, new Backoff(0, nowNs));
+        if (nowNs >= last.endNs()) {
+            long durationNs = leaseTimeoutNs << Math.min(last.failureCount(), MAX_BACKOFF_SHIFT);
+            backoffs.put(runId, new Backoff(last.failureCount() + 1, nowNs + durationNs));
         }
     }
 
-    void recordSeal(String agent) {
-        AgentEntry entry = entries.get(agent);
-        if (entry != null) {
-            entry.failureCount = 0;
-        }
+    void recordSeal(String agent, String runId) {
+        Objects.requireNonNull(entries.get(agent))
+                .backoffsByRun
+                .computeIfPresent(runId, (_, last) -> new Backoff(0, last.endNs()));
+    }
+
+    void retainBackoffs(Predicate<String> isRunUnfinished) {
+        entries.values().forEach(entry -> entry.backoffsByRun.keySet().removeIf(isRunUnfinished.negate()));
     }
 
     /** Counts the agents whose first reply is still expected. */
@@ -113,14 +125,23 @@ final class AgentTable {
     /** A backoff leaves an agent out only while another can take its work. */
     List<Machine> listMachines(long nowNs) {
         List<Machine> machines = new ArrayList<>();
-        List<Machine> failedMachines = new ArrayList<>();
+
         entries.forEach((agent, entry) -> {
             SyncReply reply = entry.reply;
             if (reply != null && reply.capacity().slotCount() > 0) {
-                (nowNs >= entry.backoffEndNs ? machines : failedMachines)
-                        .add(new Machine(new TaskMember(agent, reply.incarnation()), reply.capacity()));
+                Set<String> excludedRunIds = new HashSet<>(entry.backoffsByRun.keySet());
+                excludedRunIds.removeIf(runId -> nowNs
+                        >= Objects.requireNonNull(entry.backoffsByRun.get(runId))
+                                .endNs());
+                machines.add(new Machine(new TaskMember(agent, reply.incarnation()), reply.capacity(), excludedRunIds));
             }
         });
-        return machines.isEmpty() ? failedMachines : machines;
+        machines.stream().findFirst().stream()
+                .flatMap(first -> List.copyOf(first.excludedRunIds()).stream())
+                .filter(runId -> machines.stream()
+                        .allMatch(machine -> machine.excludedRunIds().contains(runId)))
+                .forEach(runId ->
+                        machines.forEach(machine -> machine.excludedRunIds().remove(runId)));
+        return machines;
     }
 }

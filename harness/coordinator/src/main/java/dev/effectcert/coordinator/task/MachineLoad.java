@@ -29,13 +29,17 @@ final class MachineLoad {
         this.machine = machine;
     }
 
+    boolean acceptsRun(ScheduledRun run) {
+        return !machine.excludedRunIds().contains(run.runId());
+    }
+
     int countFreeSlots(ScheduledRun run) {
         boolean isPaused = loadingRuns.stream().anyMatch(loading -> switch (loading.loadPolicy()) {
             case AFTER_CELLS -> false;
             case PAUSES_OWN_CELLS -> loading.runId().equals(run.runId());
             case EXCLUSIVE -> true;
         });
-        return isPaused ? 0 : Math.max(0, machine.capacity().slotCount() - workingCellCount);
+        return isPaused || !acceptsRun(run) ? 0 : Math.max(0, machine.capacity().slotCount() - workingCellCount);
     }
 
     boolean hasRoomForCell() {

@@ -109,8 +109,12 @@ final class TaskDriver {
             case SEALING -> TaskOrder.Goal.SEAL;
             case FENCING, FENCED, JUDGED -> throw new IllegalArgumentException(task.id() + " holds no lease");
         };
-        List<WorkItem> items =
-                task.attempts().stream().map(TaskRecord.Attempt::item).toList();
+        // The order is sent ten times a second, and the members have the content of what they have reported.
+        List<WorkItem> items = task.attempts().stream()
+                .map(attempt -> attempt.report() == null
+                        ? attempt.item()
+                        : new WorkItem(attempt.item().id(), attempt.item().machineCount()))
+                .toList();
         return new TaskOrder(task.id(), task.members(), memberIndex, items, phaseLimit, skipsWork, goal);
     }
 

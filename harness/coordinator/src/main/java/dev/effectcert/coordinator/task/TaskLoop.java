@@ -121,6 +121,7 @@ public final class TaskLoop {
         lastStepNs = nowNs;
         sequence++;
         agents.removeSilentAgents(activeNs);
+        agents.retainBackoffs(runId -> table.findRun(runId).isPresent());
         List<TaskRecord> endedLeases = new ArrayList<>();
         for (TaskRecord task : table.listUnjudgedTasks()) {
             if (task.holdsLease()) {
@@ -226,9 +227,9 @@ public final class TaskLoop {
         TaskMember member = new TaskMember(agent, reply.incarnation());
         for (TaskStatus status : reply.statuses()) {
             if (status.failure() != null && status.failure().kind() == Progress.Failure.Kind.HARNESS) {
-                agents.recordFailure(agent, activeNs);
+                agents.recordFailure(agent, status.id().runId(), activeNs);
             } else if (status.stage() == TaskStatus.Stage.SEALED) {
-                agents.recordSeal(agent);
+                agents.recordSeal(agent, status.id().runId());
             }
             TaskDriver driver = drivers.get(status.id());
             if (driver != null) {

@@ -152,11 +152,14 @@ final class TaskScheduler {
 
     /** No main work overtakes one that waits for room, unless that needs more than the lab has now. */
     private void startMainWork(List<ScheduledRun> runs) {
-        List<MachineLoad> machines = List.copyOf(loads.values());
+
         for (ScheduledRun run : runs) {
             for (WorkItem item : table.getCoverage(run.runId()).queuedItems().stream()
                     .filter(WorkItem::needsMachines)
                     .toList()) {
+                List<MachineLoad> machines = loads.values().stream()
+                        .filter(load -> load.acceptsRun(run))
+                        .toList();
                 int minCount = Math.max(1, Math.min(item.machineCount(), machines.size() + pendingAgentCount));
                 Optional<List<MachineLoad>> selected = HostPlacement.selectMachines(
                         run.groupSizes(),

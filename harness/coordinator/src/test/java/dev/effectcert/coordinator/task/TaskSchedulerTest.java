@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -100,7 +101,10 @@ class TaskSchedulerTest {
     private TaskScheduler scheduleItems() {
         var _ = table.takeChanges();
         TaskScheduler scheduler = new TaskScheduler(
-                table, List.of(new AgentTable.Machine(AGENT, capacity)), 0, _ -> OptionalInt.of(finishedPhaseCount));
+                table,
+                List.of(new AgentTable.Machine(AGENT, capacity, Set.of())),
+                0,
+                _ -> OptionalInt.of(finishedPhaseCount));
         scheduler.scheduleItems();
         return scheduler;
     }

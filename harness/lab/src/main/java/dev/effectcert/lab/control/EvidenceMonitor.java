@@ -103,7 +103,7 @@ final class EvidenceMonitor {
         Map<String, Map<StreamId, Long>> sizes = sizesByIncompleteRunId.computeIfAbsent(
                 run.getId(), runId -> Uncheck.get(() -> StreamSizes.loadSizes(session, registry, runId)));
         try {
-            if (hasStreams(sizes, inspector)) {
+            if (inspector.hasStreams(sizes)) {
                 return true;
             }
             if (incompleteRunIds.contains(run.getId())) {
@@ -114,23 +114,13 @@ final class EvidenceMonitor {
                             .keySet()
                             .removeAll(
                                     bundles.listArchivedStreams(run.archives().getEvidenceArchiveDigest()))
-                    && hasStreams(sizes, inspector);
+                    && inspector.hasStreams(sizes);
         } catch (IOException e) {
             throw new IOException("cannot check the evidence of run " + run.getId() + ": " + e.getMessage(), e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while checking the evidence of run " + run.getId());
         }
-    }
-
-    private static boolean hasStreams(Map<String, Map<StreamId, Long>> sizesByTask, StreamInspector inspector)
-            throws IOException {
-        for (Map.Entry<String, Map<StreamId, Long>> task : sizesByTask.entrySet()) {
-            if (!inspector.hasStreams(task.getKey(), task.getValue())) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Lists what the checks so far have found, and the operator has not accepted. */

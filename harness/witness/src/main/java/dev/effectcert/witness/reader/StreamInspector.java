@@ -24,11 +24,22 @@ public final class StreamInspector implements AutoCloseable {
      * @throws IOException if that depends on a replica that does not respond
      */
     public boolean hasStreams(String runId, Map<StreamId, Long> byteCounts) throws IOException {
-        if (byteCounts.keySet().stream().anyMatch(stream -> stream.shard() >= shards.size())) {
+        return hasStreams(Map.of(runId, byteCounts));
+    }
+
+    /** Like {@link #hasStreams(String, Map)}, for several run ids in one request to each shard. */
+    public boolean hasStreams(Map<String, Map<StreamId, Long>> byteCountsByRun) throws IOException {
+        if (byteCountsByRun.values().stream()
+                .flatMap(byteCounts -> byteCounts.keySet().stream())
+                .anyMatch(stream -> stream.shard() >= shards.size())) {
             return false;
         }
         for (int shard = 0; shard < shards.size(); shard++) {
-            if (!shards.get(shard).hasStreams(selectShard(runId, byteCounts, shard))) {
+            Map<StreamKey, Long> selected = new HashMap<>();
+            for (Map.Entry<String, Map<StreamId, Long>> run : byteCountsByRun.entrySet()) {
+                selected.putAll(selectShard(run.getKey(), run.getValue(), shard));
+            }
+            if (!shards.get(shard).hasStreams(selected)) {
                 return false;
             }
         }
