@@ -51,6 +51,9 @@ record TaskDirectories(Path root) {
 
     /** Lists each log below the directory of its task. */
     LogListing listLogs() {
+        if (predatesTasks()) {
+            return new RunDirectory(root).listLogs();
+        }
         Map<String, Long> files = new TreeMap<>();
         List<String> omissions = new ArrayList<>();
         for (Path workspace : listWorkspaces()) {
@@ -62,6 +65,9 @@ record TaskDirectories(Path root) {
     }
 
     byte[] readLog(String path, long offset) {
+        if (predatesTasks()) {
+            return new RunDirectory(root).readLog(path, offset);
+        }
         Matcher parts = LOG_PATH.matcher(path);
         if (!parts.matches() || !Files.isDirectory(root.resolve(parts.group(1)))) {
             throw new HttpStatusException(404, "path '" + path + "' names no log of a task on this agent");
@@ -73,6 +79,11 @@ record TaskDirectories(Path root) {
         if (Files.exists(root)) {
             PathUtils.deleteDirectory(root);
         }
+    }
+
+    /** A run that was published before an upgrade to version 0.5.0 has one directory of logs. */
+    private boolean predatesTasks() {
+        return Files.isDirectory(root.resolve("logs"));
     }
 
     private Path createRoot() throws IOException {
