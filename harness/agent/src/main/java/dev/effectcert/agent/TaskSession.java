@@ -1,5 +1,6 @@
 package dev.effectcert.agent;
 
+import dev.effectcert.evidence.Recorder;
 import dev.effectcert.agent.api.Progress.Failure;
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.agent.api.task.TaskId;
@@ -122,7 +123,7 @@ final class TaskSession implements AutoCloseable {
         queueStep(() -> {
             work.finishWork();
             // The gateway measures quiet from this record.
-            recordEvent(new PhaseStarted(Phase.QUIET));
+            context.recordEvent(new PhaseStarted(Phase.QUIET));
             monitor.startDrainDeadline();
             isWindowStarted = true;
             ClosingRunner.runRounds(gateway, work);
@@ -147,15 +148,15 @@ final class TaskSession implements AutoCloseable {
                 currentFailure);
     }
 
-    void recordEvent(Event event) {
-        context.recordEvent(event);
+    Recorder getRecorder() {
+        return gateway.getRecorder();
     }
 
     /** {@code marker} has the agent's {@link System#nanoTime}. Only a task with several members is judged by it. */
     void recordClockMarker(ClockMarker marker) {
         long taskNs = gateway.convertNanoTime(marker.agentNs());
         if (taskNs >= 0 && context.share().run().hasMainDeployment()) {
-            recordEvent(new ClockMarker(marker.epoch(), marker.sentNs(), taskNs, marker.receivedNs()));
+            context.recordEvent(new ClockMarker(marker.epoch(), marker.sentNs(), taskNs, marker.receivedNs()));
         }
     }
 
@@ -214,11 +215,11 @@ final class TaskSession implements AutoCloseable {
             return;
         }
         if (record != null) {
-            recordEvent(record);
+            context.recordEvent(record);
         }
         work.recordAbort(cause);
         work.listHosts().forEach(Host::recordCurrentStall);
-        build.describeMissingFile().ifPresent(problem -> recordEvent(new HarnessFailed(problem)));
+        build.describeMissingFile().ifPresent(problem -> context.recordEvent(new HarnessFailed(problem)));
         Failure reported = gateway.findHarnessFailure()
                 .map(problem -> new Failure(Failure.Kind.HARNESS, problem))
                 .orElse(cause);

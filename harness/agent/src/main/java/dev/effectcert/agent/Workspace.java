@@ -101,12 +101,14 @@ final class Workspace implements Recorder, AutoCloseable {
 
     @Override
     public void recordEvent(Event event) {
-        sessions.forEach(session -> session.recordEvent(event));
+        sessions.forEach(session -> session.getRecorder().recordEvent(event));
     }
 
     @Override
     public CompletableFuture<Void> flushRecords() {
-        throw new UnsupportedOperationException("each task flushes its own records");
+        return CompletableFuture.allOf(sessions.stream()
+                .map(session -> session.getRecorder().flushRecords())
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
