@@ -2,20 +2,40 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.WorkflowShape;
+import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.Requirement;
+import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the Python example with services that hang in the quiet phase. Afterwards its hosts run a step again. */
+/** Replays an experiment on the Python example, with services that hang in the quiet phase. Afterwards its hosts run a step again. */
 @Tag("long")
 class HungServiceTest {
     private static final Path EXAMPLE = Path.of("../engines/python-example");
 
-    /** The quiet window is 10 s. Only a cell has three hosts. */
+    private static final Experiment SUBMISSION = new Experiment(
+            WorkflowShape.TWO_STEPS,
+            Precondition.NONE,
+            List.of(new Injection(Point.COMPLETION, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE)));
+    /** A cell awaits late records of stalls for two stall thresholds, before its window begins. */
+    private static final Duration WINDOW_DELAY = Duration.ofSeconds(1);
+
+    /** The quiet window is 10 s. */
     private static final String DEFECT = """
             import subprocess
             serve_original, run_original_body = serve_json, run_step_body
@@ -48,7 +68,7 @@ class HungServiceTest {
                         subprocess.run(f"kill -STOP {os.getpid()}; sleep {HANG_SECONDS}; kill -CONT {os.getpid()}", shell=True)
                     open(TRIGGER_FILE + "-resumed", "w").close()
 
-            if os.environ["EFFECTCERT_HOST_COUNT"] == "3": start_thread(run_defect)
+            start_thread(run_defect)
             if sys.argv[1] == "broker": serve_json(lambda path, body: (200, {}))
 
             if __name__""";
@@ -79,15 +99,15 @@ class HungServiceTest {
                                                 .formatted(triggerFile, hungService, hangSeconds)
                                         + DEFECT));
 
-        Files.writeString(directory.resolve("profile.yaml"), TestProfiles.readShortLoad());
-
-        try (CommandProcess run = CommandProcess.startCommand(
-                directory, "run --engine build/engine.yaml --profile profile.yaml --seed 1 --output out")) {
+        try (CommandProcess run = ReplayProcess.startReplay(directory, build.resolve("engine.yaml"), SUBMISSION)) {
             run.awaitStage("quiet");
+            Thread.sleep(WINDOW_DELAY);
             Files.createFile(triggerFile);
-            run.assertExitCode(1);
+            run.assertExitCode(0);
         }
 
-        assertThat(directory.resolve("out/verdict.json")).content().contains("repeated-effect");
+        Verdict verdict = CommandProcess.readVerdict(directory.resolve(ReplayProcess.OUTPUT_DIRECTORY));
+        assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.FAIL);
+        assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).reason()).isEqualTo(Reason.REPEATED_EFFECT);
     }
 }

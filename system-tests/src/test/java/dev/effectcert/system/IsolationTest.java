@@ -70,15 +70,15 @@ class IsolationTest {
             FutureTask<Verdict> otherRun = startRun(lab.createExecution(coordinator, "other", otherManifest));
             await().dontCatchUncaughtExceptions()
                     .atMost(Duration.ofMinutes(2))
-                    .until(() -> Files.exists(directory.resolve("a0/runs/other/data/service-test/file")));
+                    .until(() -> Files.exists(directory.resolve("a0/runs/other/task-0/data/service-test/file")));
             List<Path> files = Stream.of(
                             "internal.token",
                             "lab.yaml",
                             "w0",
                             "other/engine.yaml",
-                            "a0/runs/other/data/service-test/file",
-                            "a0/runs/other/logs/service-test/file",
-                            "a0/runs/other/output/service-test.log")
+                            "a0/runs/other/task-0/data/service-test/file",
+                            "a0/runs/other/task-0/logs/service-test/file",
+                            "a0/runs/other/task-0/output/service-test.log")
                     .map(directory::resolve)
                     .toList();
             List<ProcessHandle> processes = lab.listProcesses();
@@ -92,7 +92,7 @@ class IsolationTest {
             startRun(lab.createExecution(coordinator, "probe", manifest)).get();
             otherRun.cancel(true);
 
-            Path logs = directory.resolve("out-probe/logs/service-test");
+            Path logs = directory.resolve("out-probe/logs/task-0/service-test");
             assertThat(Files.readAllLines(logs.resolve("targets.txt")))
                     .hasSize(2 * (files.size() + processes.size()))
                     .allMatch(line -> line.startsWith("refused"));

@@ -1,9 +1,11 @@
 package dev.effectcert.system;
 
 import dev.effectcert.cli.replay.ExperimentReplay;
+import dev.effectcert.cli.terminal.ProgressPrinter;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.report.SigningKey;
 import dev.effectcert.verdict.Verdict;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +17,14 @@ final class ReplayProcess {
     private ReplayProcess() {}
 
     static Verdict replayExperiment(Path directory, Path manifest, Experiment experiment) throws Exception {
+        try (CommandProcess replay = startReplay(directory, manifest, experiment)) {
+            replay.assertExitCode(0);
+        }
+        return CommandProcess.readVerdict(directory.resolve(OUTPUT_DIRECTORY));
+    }
+
+    /** The process prints its stages, and exits with 0 for any verdict. */
+    static CommandProcess startReplay(Path directory, Path manifest, Experiment experiment) throws Exception {
         Path home = CommandProcess.LAUNCHER.getParent();
         String distribution;
         try (CommandProcess build = new CommandProcess(directory, List.of(home + "/scripts/build"))) {
@@ -37,16 +47,14 @@ final class ReplayProcess {
                 ReplayProcess.class.getName(),
                 manifest.toString(),
                 Json.MAPPER.writeValueAsString(experiment));
-        try (CommandProcess replay = new CommandProcess(directory, command)) {
-            replay.assertExitCode(0);
-        }
-        return CommandProcess.readVerdict(directory.resolve(OUTPUT_DIRECTORY));
+        return new CommandProcess(directory, command);
     }
 
     public static void main(String[] arguments) throws Exception {
         new ExperimentReplay(arguments[0], Profiles.load(Profiles.QUICK), 1)
-                .runExperiment(
+                .createRun(
                         Json.MAPPER.readValue(arguments[1], Experiment.class),
-                        Path.of(OUTPUT_DIRECTORY).toAbsolutePath());
+                        Path.of(OUTPUT_DIRECTORY).toAbsolutePath())
+                .executeRun(SigningKey.generate(), new ProgressPrinter(0, 0, System.err, false));
     }
 }

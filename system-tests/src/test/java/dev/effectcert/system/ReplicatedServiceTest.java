@@ -4,10 +4,10 @@ import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,9 +43,10 @@ class ReplicatedServiceTest {
 
         Path logs = directory.resolve("out/logs");
         for (int host = 0; host < 8; host++) {
-            assertThat(logs.resolve("host-" + host + ".log")).content().contains("reached every member");
+            assertThat(logs.resolve("task-0/host-" + host + ".log")).content().contains("reached every member");
         }
-        try (DirectoryStream<Path> memberLogs = Files.newDirectoryStream(logs, "cell-*-service-mesh-2.log")) {
+        try (Stream<Path> memberLogs = Files.find(
+                logs, 2, (path, _) -> path.getFileName().toString().matches("cell-.*-service-mesh-2\\.log"))) {
             assertThat(memberLogs)
                     .as("one line for the start, and one for the restart after the crash of the services")
                     .anySatisfy(log -> assertThat(Files.readAllLines(log))
