@@ -1,5 +1,6 @@
 package dev.effectcert.system;
 
+
 import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -67,7 +68,7 @@ class DbSchedulerAdapterTest extends AbstractAdapterTest {
             Pattern stalePick =
                     Pattern.compile("Failed while completing execution.*id=workflow-0*%s\\b.*pickedBy=host-(?!%d\\b)"
                             .formatted(workflow.group(1), sender.host()));
-            Path log = directory.resolve("out/logs/host-%d.log".formatted(sender.host()));
+            Path log = evidence.resolveLogs(directory.resolve("out")).resolve("host-%d.log".formatted(sender.host()));
             if (stalePick.matcher(Files.readString(log)).find()) {
                 return;
             }

@@ -1,5 +1,6 @@
 package dev.effectcert.system;
 
+
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -33,6 +34,8 @@ final class GroundTruthComparison {
     /** Null for the main deployment. */
     private final Integer cell;
 
+    private final Integer task;
+
     private final Map<Request, Integer> witnessedCounts = new HashMap<>();
     private final Map<Requirement, List<Finding>> findings;
     private final List<Request> deliveredRequests;
@@ -46,6 +49,7 @@ final class GroundTruthComparison {
                 ? new GroundTruth(logDirectory, source)
                 : new GroundTruth(logDirectory, evidence.plan);
         cell = evidence.source instanceof CellEvidence source ? source.getCell() : null;
+        task = evidence.source.getRun().findTaskNumber();
         for (var record :
                 evidence.listEvents(Attempt.class, attempt -> attempt.sender().isEngineHost())) {
             Attempt attempt = record.event();
@@ -70,9 +74,13 @@ final class GroundTruthComparison {
                 (requirement, finding) -> findings.computeIfAbsent(requirement, _ -> new ArrayList<>())
                         .add(finding));
         assertThat(rejudged.requirements()).isEqualTo(verdict.requirements());
-        for (RunEvidence deployment : Stream.concat(Stream.of(evidence), evidence.readCells().stream())
+        verdict.coverage().tasks().undecidedFindings().stream()
+                .filter(finding -> finding.cell() != null)
+                .forEach(findings.computeIfAbsent(Requirement.SINGLE_EFFECT, _ -> new ArrayList<>())::add);
+        Stream<RunEvidence> main = Stream.of(evidence).filter(_ -> evidence.bundle.getRun().hasMainDeployment());
+        for (RunEvidence deployment : Stream.concat(main, evidence.readCells().stream())
                 .toList()) {
-            new GroundTruthComparison(deployment, outputDirectory.resolve("logs"), verdict, findings)
+            new GroundTruthComparison(deployment, deployment.resolveLogs(outputDirectory), verdict, findings)
                     .assertDeployment();
         }
     }
@@ -172,7 +180,7 @@ final class GroundTruthComparison {
     private List<Integer> listSteps(Requirement requirement, Reason... reasons) {
         return findings.getOrDefault(requirement, List.of()).stream()
                 .filter(finding ->
-                        Objects.equals(finding.cell(), cell) && List.of(reasons).contains(finding.reason()))
+                        Objects.equals(finding.cell(), cell) && (cell != null || task.equals(finding.task())) && List.of(reasons).contains(finding.reason()))
                 .map(Finding::step)
                 .sorted()
                 .toList();

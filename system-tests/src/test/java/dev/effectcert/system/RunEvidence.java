@@ -1,5 +1,8 @@
 package dev.effectcert.system;
 
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.verdict.experiment.JudgedCell;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
@@ -29,29 +32,37 @@ final class RunEvidence {
     final Plan plan;
     private final SortedMap<RecordId, EvidenceRecord> records = new TreeMap<>();
 
-    /** Reads the main deployment. */
+    /** Reads the last task of the main deployment, or else the last cell task without its cell. */
     RunEvidence(Path outputDirectory) throws IOException {
         this(Bundle.open(outputDirectory.resolve("evidence")));
     }
 
     private RunEvidence(Bundle bundle) {
-        this(bundle, bundle);
+        this(bundle, bundle.findMainTask().map(EvidenceSource.class::cast).orElseGet(() -> bundle.listTasks().getLast()));
     }
 
     private RunEvidence(Bundle bundle, EvidenceSource source) {
         this.bundle = bundle;
         this.source = source;
         plan = source.getPlan();
-        for (StreamId stream : bundle.getRun().listStreams()) {
+        for (StreamId stream : source.getRun().listStreams()) {
             assertThat(source.readStream(stream, record -> records.put(record.id(), record)))
                     .isEmpty();
         }
     }
 
+    /** Reads the cells that give coverage. */
     List<RunEvidence> readCells() {
-        return CellEvidence.readCells(bundle).stream()
-                .map(cell -> new RunEvidence(bundle, cell))
+        return bundle.listTasks().stream()
+                .flatMap(task -> ExperimentJudge.judgeTask(task, CellEvidence.readCells(task)).stream())
+                .filter(JudgedCell::givesCoverage)
+                .map(cell -> new RunEvidence(bundle, cell.getCell()))
                 .toList();
+    }
+
+    /** Returns the directory of this deployment's logs within {@code outputDirectory}. */
+    Path resolveLogs(Path outputDirectory) {
+        return outputDirectory.resolve("logs").resolve(RunDescription.formatTaskDirectory(source.getRun().findTaskNumber()));
     }
 
     ExperimentResult judgeScenario(String name) {

@@ -1,5 +1,6 @@
 package dev.effectcert.cli;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -195,7 +196,7 @@ class CompatibilityTest {
         }
         assertThat(files)
                 .filteredOn(file -> file.toString().endsWith(".stream"))
-                .hasSize(4);
+                .hasSizeGreaterThanOrEqualTo(4);
 
         for (Path file : files) {
             String name = file.getFileName().toString();

@@ -1,5 +1,6 @@
 package dev.effectcert.cli.bench;
 
+
 import dev.effectcert.bench.BenchmarkException;
 import dev.effectcert.bench.LoadPhaseRate;
 import dev.effectcert.cli.EngineLocator;
@@ -79,7 +80,7 @@ final class RunBenchCommand implements Callable<Integer> {
         }
         Verdict.RunTimings timings = verdict.timings();
         return new Result(
-                LoadPhaseRate.measureRate(Bundle.open(directory.resolve("evidence"))),
+                LoadPhaseRate.measureRate(Bundle.open(directory.resolve("evidence")).findMainTask().orElseThrow()),
                 timings.harnessMs(),
                 timings.totalMs(),
                 timings.quietWindowMs(),
