@@ -1,6 +1,5 @@
 package dev.effectcert.system;
 
-
 import static dev.effectcert.system.CommandProcess.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;

@@ -1,6 +1,5 @@
 package dev.effectcert.system;
 
-
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -77,9 +76,10 @@ final class GroundTruthComparison {
         verdict.coverage().tasks().undecidedFindings().stream()
                 .filter(finding -> finding.cell() != null)
                 .forEach(findings.computeIfAbsent(Requirement.SINGLE_EFFECT, _ -> new ArrayList<>())::add);
-        Stream<RunEvidence> main = Stream.of(evidence).filter(_ -> evidence.bundle.getRun().hasMainDeployment());
-        for (RunEvidence deployment : Stream.concat(main, evidence.readCells().stream())
-                .toList()) {
+        Stream<RunEvidence> main =
+                Stream.of(evidence).filter(_ -> evidence.bundle.getRun().hasMainDeployment());
+        for (RunEvidence deployment :
+                Stream.concat(main, evidence.readCells().stream()).toList()) {
             new GroundTruthComparison(deployment, deployment.resolveLogs(outputDirectory), verdict, findings)
                     .assertDeployment();
         }
@@ -179,8 +179,9 @@ final class GroundTruthComparison {
 
     private List<Integer> listSteps(Requirement requirement, Reason... reasons) {
         return findings.getOrDefault(requirement, List.of()).stream()
-                .filter(finding ->
-                        Objects.equals(finding.cell(), cell) && (cell != null || task.equals(finding.task())) && List.of(reasons).contains(finding.reason()))
+                .filter(finding -> Objects.equals(finding.cell(), cell)
+                        && (cell != null || task.equals(finding.task()))
+                        && List.of(reasons).contains(finding.reason()))
                 .map(Finding::step)
                 .sorted()
                 .toList();

@@ -1,13 +1,11 @@
 package dev.effectcert.system;
 
-import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.verdict.experiment.JudgedCell;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.cell.CellEvidence;
@@ -17,6 +15,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.ExperimentResult;
+import dev.effectcert.verdict.experiment.JudgedCell;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,7 +37,11 @@ final class RunEvidence {
     }
 
     private RunEvidence(Bundle bundle) {
-        this(bundle, bundle.findMainTask().map(EvidenceSource.class::cast).orElseGet(() -> bundle.listTasks().getLast()));
+        this(
+                bundle,
+                bundle.findMainTask()
+                        .map(EvidenceSource.class::cast)
+                        .orElseGet(() -> bundle.listTasks().getLast()));
     }
 
     private RunEvidence(Bundle bundle, EvidenceSource source) {
@@ -62,7 +65,9 @@ final class RunEvidence {
 
     /** Returns the directory of this deployment's logs within {@code outputDirectory}. */
     Path resolveLogs(Path outputDirectory) {
-        return outputDirectory.resolve("logs").resolve(RunDescription.formatTaskDirectory(source.getRun().findTaskNumber()));
+        return outputDirectory
+                .resolve("logs")
+                .resolve(RunDescription.formatTaskDirectory(source.getRun().findTaskNumber()));
     }
 
     ExperimentResult judgeScenario(String name) {

@@ -1,5 +1,7 @@
 package dev.effectcert.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
@@ -30,8 +32,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The offline commands on a run whose first main task was lost after a duplicate, and whose second had none. */
 class TaskBundleTest {

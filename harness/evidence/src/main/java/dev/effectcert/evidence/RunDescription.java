@@ -11,7 +11,6 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.secret.SecretPatterns;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,7 @@ public record RunDescription(
     /** One deployment with its own streams, quiet window and seal: the main deployment, or the cell with its {@code number}. */
     public record Task(int number, boolean hasMainDeployment) {}
 
-    /** Describes a whole run, in which every agent has hosts of the main deployment. */
+    /** Describes a run with a main deployment on {@code agentCount} agents. */
     public RunDescription(
             String runId,
             String harnessVersion,
@@ -79,22 +78,6 @@ public record RunDescription(
                 shardCount,
                 experiment,
                 cellAgentCount,
-                task);
-    }
-
-    public RunDescription withCellAgents(int count) {
-        return new RunDescription(
-                runId,
-                harnessVersion,
-                buildDigest,
-                seed,
-                manifest,
-                profile,
-                agentCount,
-                laneCount,
-                shardCount,
-                replay,
-                count > 0 ? count : null,
                 task);
     }
 
@@ -165,16 +148,7 @@ public record RunDescription(
 
     /** Returns the agent that runs host group {@code group}. Agent 0 also runs the engine's services. */
     public int getAgentOfGroup(int group) {
-        return selectAgent(group, countHostAgents());
-    }
-
-    /** Counts the agents that share the main deployment. */
-    public int countHostAgents() {
-        return agentCount - Objects.requireNonNullElse(cellAgentCount, 0);
-    }
-
-    public boolean isCellAgent(int agent) {
-        return agent >= countHostAgents();
+        return selectAgent(group, agentCount);
     }
 
     public static int selectAgent(int group, int agentCount) {

@@ -55,7 +55,7 @@ public record GatewayConfig(
             return run.laneCount();
         }
         int neededCount =
-                Math.ceilDiv(run.profile().load().offeredRate() / run.countHostAgents(), EFFECTS_PER_SECOND_PER_LOOP);
+                Math.ceilDiv(run.profile().load().offeredRate() / run.agentCount(), EFFECTS_PER_SECOND_PER_LOOP);
         return Math.max(
                 run.laneCount(),
                 Math.min(neededCount, Runtime.getRuntime().availableProcessors() / MIN_CORES_PER_LOOP));

@@ -1,6 +1,5 @@
 package dev.effectcert.cli.bench;
 
-
 import dev.effectcert.bench.BenchmarkException;
 import dev.effectcert.bench.LoadPhaseRate;
 import dev.effectcert.cli.EngineLocator;
@@ -80,7 +79,9 @@ final class RunBenchCommand implements Callable<Integer> {
         }
         Verdict.RunTimings timings = verdict.timings();
         return new Result(
-                LoadPhaseRate.measureRate(Bundle.open(directory.resolve("evidence")).findMainTask().orElseThrow()),
+                LoadPhaseRate.measureRate(Bundle.open(directory.resolve("evidence"))
+                        .findMainTask()
+                        .orElseThrow()),
                 timings.harnessMs(),
                 timings.totalMs(),
                 timings.quietWindowMs(),

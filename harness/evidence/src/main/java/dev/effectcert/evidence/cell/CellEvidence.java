@@ -138,13 +138,10 @@ public final class CellEvidence implements EvidenceSource {
         return declarations.getWorkflowId(workflow);
     }
 
-    /**
-     * Returns the description of the whole run, whose profile does not describe the cell. In it every agent can have hosts, so
-     * the cell's host group belongs to the cell's agent, and its records are read on that agent's clock.
-     */
+    /** Returns the description of the cell's task, whose profile does not describe the cell. */
     @Override
     public RunDescription getRun() {
-        return source.getRun().withCellAgents(0);
+        return source.getRun();
     }
 
     /** Returns a plan with no races, and one host group whose index is the cell's agent. */

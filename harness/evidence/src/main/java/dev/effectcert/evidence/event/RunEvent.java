@@ -52,7 +52,7 @@ public sealed interface RunEvent extends Event {
     /** Ack latency of the engine's attempts since the previous sample. It is plotted and never judged. */
     record LatencySample(long attemptCount, long medianNs, long p99Ns, long maxNs) implements RunEvent {}
 
-    /** The coordinator has given up {@code agent}, which held only cells. This agent repeats a part of its experiments. */
+    /** Only in bundles of earlier releases: the coordinator had given up {@code agent}, which held only cells. */
     record AgentDropped(int agent) implements RunEvent {}
 
     /** The harness itself failed, which makes the run {@code runner_blocked}. */
