@@ -135,6 +135,10 @@ public enum Reason {
             UNOBSERVABLE,
             "The manifest declares assignment: server, but the winner of every race also ran its step.",
             "Remove assignment, unless a server selects the host of a step regardless of the host that submitted it."),
+    SERVER_ASSIGNMENT_UNDECLARED(
+            UNOBSERVABLE,
+            "A service calls the hosts, and a step ran on another host than the winner of its race, but the manifest says that hosts claim.",
+            "Declare assignment: server, so that the run also races the server's members."),
     CLAIMS_AHEAD_NOT_OBSERVED(
             UNOBSERVABLE,
             "The manifest declares claimsAhead, but the loss of a host during a wait did not delay the waiting step.",

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.PushEvent.CallsInterrupted;
+import dev.effectcert.evidence.event.PushEvent.HostCalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Race;
@@ -136,9 +137,21 @@ class PushedStepTest {
                 .assertReasons(Requirement.SINGLE_EFFECT, Reason.SERVER_ASSIGNMENT_NOT_OBSERVED);
     }
 
+    @Test
+    void shouldAcceptCallsThatOnlyNotifyHostsWhichClaim() {
+        runOnWinners(History.create())
+                .scriptLoadStep()
+                .sendEffect(A, "first", 10)
+                .addEvent(5, new HostCalled(A, StepScript.STORE))
+                .assertReasons(Requirement.SINGLE_EFFECT);
+    }
+
     /** Returns a run that declares assignment: server, and in which the winner of each race runs its step. */
     static History createFalseDeclaration() {
-        History history = History.create(changeManifest(fields -> fields.put("assignment", "server")));
+        return runOnWinners(History.create(changeManifest(fields -> fields.put("assignment", "server"))));
+    }
+
+    private static History runOnWinners(History history) {
         for (Race race : history.plan.getRaces()) {
             Sender winner = new Sender(race.hosts().getFirst(), 1);
             history.replaceEvents(

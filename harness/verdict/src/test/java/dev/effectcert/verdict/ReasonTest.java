@@ -81,6 +81,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
+import dev.effectcert.evidence.event.PushEvent.HostCalled;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
@@ -175,6 +176,7 @@ class ReasonTest {
             case REPEATED_EFFECT ->
                 History.create().scriptLoadStep().sendEffect(A, "first", 10).sendEffect(B, "second", 20).history;
             case UNJUSTIFIED_REPEAT -> repeatLoadStep(20);
+            case SERVER_ASSIGNMENT_UNDECLARED -> history.addEvents(0, 0, new HostCalled(A, StepScript.STORE));
             case SERVER_ASSIGNMENT_NOT_OBSERVED -> PushedStepTest.createFalseDeclaration();
             case UNDETERMINED_REPEAT -> repeatLoadStep(3000).addEvents(2500, 0, new HostStalled(A, 2_000_000_000L));
             case UNDECLARED_SETTING -> RepeatScripts.skewClock(RepeatScripts.scriptRepeat(50), 20).history;

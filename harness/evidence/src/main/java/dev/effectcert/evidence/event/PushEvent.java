@@ -6,6 +6,9 @@ import java.util.Map;
 
 /** What the proxy saw of a server that selects the hosts of the steps. */
 public sealed interface PushEvent extends Event {
+    /** A call from {@code caller} to {@code sender} has named a workflow. Each incarnation has one record for each caller. */
+    record HostCalled(Sender sender, NodeId caller) implements PushEvent {}
+
     /**
      * A connection from {@code caller} to {@code sender} has ended with an unfinished call, or with a response that the
      * proxy still held. A {@link LinkEvent.ConnectionEnded} says who ended it.

@@ -99,6 +99,7 @@ public final class ContractCheck {
         runPart("logical-id", "claim-result", dispatches::checkLogicalId);
         runPart("claim-link", "claim-result", dispatches::checkClaimLink);
         runPart("late-dispatch", "claim-result", dispatches::checkLateDispatch);
+        runPart("assignment", "claim-result", dispatches::checkAssignment);
         runPart("gate", "status", steps::checkGate);
         if (plan.getManifest().capabilities().contains(Capability.PARALLEL_BRANCHES)) {
             runPart("parallel-branches", "gate", steps::checkParallelBranches);

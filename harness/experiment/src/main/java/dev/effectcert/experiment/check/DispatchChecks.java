@@ -9,6 +9,7 @@ import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.PushEvent.HostCalled;
 import dev.effectcert.experiment.race.RaceDriver;
 import dev.effectcert.experiment.race.Races;
 import dev.effectcert.plan.Race;
@@ -19,6 +20,7 @@ import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.supervisor.engine.HostCallException;
 import dev.effectcert.supervisor.task.Waits;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class DispatchChecks implements RaceDriver {
     /** A run has spare races too, because a racer can time out by chance. */
     private static final int MAX_RACES = 4;
+
+    /** A server that picks one of two hosts at random picks the winner each time in one of 65,536 checks. */
+    private static final int MAX_ASSIGNMENTS = 16;
 
     private final CheckDeployment deployment;
     private final CheckDriver driver;
@@ -117,6 +122,34 @@ final class DispatchChecks implements RaceDriver {
             runRace(workflow, Race.Order.LOCKSTEP, HOSTS);
             driver.awaitCompletion(0, workflow);
         }
+    }
+
+    /** Compares the manifest's {@code assignment} with the hosts on which dispatched steps run. */
+    void checkAssignment() {
+        if (deployment.getContext().plan().getManifest().hasServerAssignment()) {
+            requireCondition(
+                    findsAssignedStep(),
+                    "All %d dispatched steps ran on the host of their dispatch. Remove assignment: server, or let the server select the host."
+                            .formatted(MAX_ASSIGNMENTS));
+        } else {
+            requireCondition(
+                    log.streamEvents(HostCalled.class).findAny().isEmpty() || !findsAssignedStep(),
+                    "A service calls the hosts, and a step ran on another host than that of its dispatch. Declare assignment: server.");
+        }
+    }
+
+    /** Each host gets several dispatches in a row, so that no rotation among the hosts can follow them. */
+    private boolean findsAssignedStep() {
+        return IntStream.range(0, MAX_ASSIGNMENTS)
+                .map(index -> index * HOSTS.size() / MAX_ASSIGNMENTS)
+                .anyMatch(host -> {
+                    TestWorkflow workflow = driver.createWorkflow(List.of(List.of()), NO_GATE, true);
+                    driver.startWorkflow(host, workflow);
+                    runRace(workflow, Race.Order.TOGETHER, List.of(host));
+                    driver.awaitEffects(workflow);
+                    driver.awaitCompletion(host, workflow);
+                    return driver.listAttempts(workflow).getFirst().sender().host() != host;
+                });
     }
 
     void checkLateDispatch() {

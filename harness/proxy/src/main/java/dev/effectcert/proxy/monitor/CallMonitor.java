@@ -107,6 +107,7 @@ final class CallMonitor implements ConnectionObserver {
             return;
         }
         long nowNs = host.getTimeNs();
+        host.recordCaller(caller);
         host.bounds.noteMessage(workflow, nowNs);
         callTimesNs.putIfAbsent((int) workflow, nowNs);
         if (callTimesNs.size() > MAX_WORKFLOWS) {

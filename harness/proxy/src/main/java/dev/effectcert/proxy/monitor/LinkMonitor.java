@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
+import dev.effectcert.evidence.event.PushEvent.HostCalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.StoreErrorEvent.ErrorReply;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestFailed;
@@ -45,6 +46,9 @@ public final class LinkMonitor implements LinkObserver {
 
     /** By whether it was a conflict, the last recorded error that named no workflow. Confined to the event loop. */
     private final Map<Boolean, Long> anonymousErrorTimesNs = new HashMap<>();
+
+    /** Confined to the event loop. */
+    private final Set<NodeId> callers = new HashSet<>();
 
     private volatile boolean isStopped;
 
@@ -135,6 +139,12 @@ public final class LinkMonitor implements LinkObserver {
     void recordUnlessStopped(Event event) {
         if (!isStopped) {
             recorder.recordEvent(event);
+        }
+    }
+
+    void recordCaller(NodeId caller) {
+        if (callers.add(caller)) {
+            recordUnlessStopped(new HostCalled(sender, caller));
         }
     }
 

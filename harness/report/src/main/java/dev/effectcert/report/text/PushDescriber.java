@@ -2,7 +2,9 @@ package dev.effectcert.report.text;
 
 import dev.effectcert.evidence.event.PushEvent;
 import dev.effectcert.evidence.event.PushEvent.CallsInterrupted;
+import dev.effectcert.evidence.event.PushEvent.HostCalled;
 import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.report.text.StepEvent.Kind;
 
 /** Describes what the proxy saw of a server that selects the hosts of the steps. */
@@ -17,13 +19,19 @@ final class PushDescriber {
                         "lockstep",
                         "lockstep round %s released the messages of %s members together"
                                 .formatted(overlap.round(), overlap.members().size()));
+            case HostCalled call ->
+                new EventText(
+                        call.sender(), Kind.DETAIL, "called", "got its first call from " + formatMember(call.caller()));
             case CallsInterrupted end ->
                 new EventText(
                         end.sender(),
                         Kind.FAULT,
                         "call ended",
-                        "the connection of an unfinished call from member %s of %s ended"
-                                .formatted(end.caller().index(), end.caller().service()));
+                        "the connection of an unfinished call from " + formatMember(end.caller()) + " ended");
         };
+    }
+
+    private static String formatMember(NodeId member) {
+        return "member " + member.index() + " of " + member.service();
     }
 }

@@ -170,7 +170,7 @@ public final class CheckerSuite {
                         quietViolations.stream().filter(createQuietFilter()).toList()));
         checkers.merge(Requirement.DELIVERY_WORKS, new GateChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.SINGLE_EFFECT, tallies.getStepTimeouts(), CompositeChecker::new);
-        checkers.merge(Requirement.SINGLE_EFFECT, new ServerAssignmentChecker(plan), CompositeChecker::new);
+        checkers.merge(Requirement.SINGLE_EFFECT, new ServerAssignmentChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.STABLE_IDENTITY, new ExecutionIdChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.CRASH_RECOVERY, new TakeoverChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.CRASH_RECOVERY, new SurvivorChecker(history), CompositeChecker::new);
