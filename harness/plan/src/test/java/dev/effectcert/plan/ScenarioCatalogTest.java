@@ -25,6 +25,17 @@ class ScenarioCatalogTest {
     }
 
     @Test
+    void shouldRaceTheMembersOnlyOfAReplicatedServerThatAssignsSteps() {
+        Consumer<ObjectNode> assign = tree -> tree.put("assignment", "server");
+        Consumer<ObjectNode> replicate = tree -> tree.withObject("/services/0").put("replicas", 3);
+
+        assertThat(listNames(editManifest(assign), ActionKind.RACE_MEMBERS)).isEmpty();
+        assertThat(listNames(editManifest(replicate), ActionKind.RACE_MEMBERS)).isEmpty();
+        assertThat(listNames(editManifest(assign.andThen(replicate)), ActionKind.RACE_MEMBERS))
+                .containsExactly("member-race");
+    }
+
+    @Test
     void shouldLeaveOutFaultsOnServicesThatAnEngineLacks() {
         Manifest manifest = editManifest(tree -> tree.putArray("services"));
 

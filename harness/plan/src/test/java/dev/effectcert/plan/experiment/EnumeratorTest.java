@@ -56,6 +56,7 @@ class EnumeratorTest {
                         ActionKind.SKEW_CLOCK_BEHIND,
                         ActionKind.SKEW_OTHER_CLOCK_AHEAD,
                         ActionKind.PAUSE_OTHER_HOSTS,
+                        ActionKind.RACE_MEMBERS,
                         ActionKind.NO_FAULT,
                         ActionKind.CRASH_MEMBER,
                         ActionKind.PAUSE_MEMBER,
