@@ -1,5 +1,7 @@
 package dev.effectcert.variants;
 
+import dev.effectcert.variants.replicated.ReplicaCheckpoints;
+import dev.effectcert.variants.replicated.FailoverRelay;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.reference.host.Claimer;
 import dev.effectcert.reference.host.HostContext;
@@ -115,13 +117,14 @@ public final class VariantHost {
             Map.entry("session-lock-idle-timeout", SessionClaimer::createWithIdleTimeout),
             Map.entry("optimistic-win", HonestClaimers.OptimisticWin::new),
             Map.entry("abandon-in-doubt", AbandonInDoubt::new),
+            Map.entry("replica-checkpoints", ReplicaCheckpoints::new),
             Map.entry("no-takeover", NoTakeover::new),
             Map.entry("peer-forwarding", PeerForwarding::new));
 
     private VariantHost() {}
 
     public static void main(String[] partNames) throws IOException {
-        HostEnvironment environment = HostEnvironment.readProcessEnvironment();
+        HostEnvironment environment = FailoverRelay.relayEnvironment();
         GroundTruthGateway gateway = new GroundTruthGateway(environment);
         HostContext context = HostContext.open(environment, gateway);
         List<Object> parts = Stream.of(partNames)

@@ -95,6 +95,14 @@ class MemberFaultTest {
     }
 
     @Test
+    void shouldLetAnIsolationExcuseNothingIfTheMemberCompletedTheWorkflowMeanwhile() {
+        injectFault(Fault.Kind.PARTITION, PRIMARY);
+        serveWorkflow(NodeId.ofHost(B.host()), PRIMARY);
+
+        repeatStep().completeWorkflow(1500).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
     void shouldExplainARepeatByTheCrashOfAServiceBehindTheServingMember() {
         serveWorkflow(PRIMARY, LOCKS);
         injectFault(Fault.Kind.CRASH, LOCKS);

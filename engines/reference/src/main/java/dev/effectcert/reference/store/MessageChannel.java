@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * with its request, and the body. One thread receives, and any thread sends without blocking: a writer thread coalesces
  * whatever is queued into one write.
  */
-final class MessageChannel implements AutoCloseable {
+public final class MessageChannel implements AutoCloseable {
     private static final int MAX_MESSAGE_BYTES = 32 * 1024 * 1024;
     private static final int STRINGS_PER_MESSAGE = 3;
     private static final int MAX_LENGTH_DIGITS = 10;
@@ -33,9 +33,9 @@ final class MessageChannel implements AutoCloseable {
         private static final long serialVersionUID = 1;
     }
 
-    record Message(long id, @Nullable Object body) {}
+    public record Message(long id, @Nullable Object body) {}
 
-    MessageChannel(Socket socket) throws IOException {
+    public MessageChannel(Socket socket) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         socket.setKeepAlive(true);
@@ -44,13 +44,13 @@ final class MessageChannel implements AutoCloseable {
     }
 
     /** Queues {@code message}. A full queue closes the channel, after which the client reconnects and resends. */
-    void sendMessage(Message message) {
+    public void sendMessage(Message message) {
         if (!outgoing.offer(message)) {
             close();
         }
     }
 
-    Message receiveMessage() throws IOException {
+    public Message receiveMessage() throws IOException {
         if (readLength('*') != STRINGS_PER_MESSAGE) {
             throw new IOException("a message does not have " + STRINGS_PER_MESSAGE + " strings");
         }

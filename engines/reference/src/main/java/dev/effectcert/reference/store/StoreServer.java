@@ -43,7 +43,7 @@ public final class StoreServer implements AutoCloseable {
         this(address, dataDirectory, new StorePolicy());
     }
 
-    private StoreServer(InetSocketAddress address, Path dataDirectory, StorePolicy policy)
+    public StoreServer(InetSocketAddress address, Path dataDirectory, StorePolicy policy)
             throws IOException, RocksDBException {
         this.policy = policy;
         database = new Database(dataDirectory);

@@ -61,6 +61,9 @@ final class CellFaults {
     }
 
     CellFault crashServices(int step) {
+        if (deployment.getMembers().ids().size() > 1) {
+            noteRoles();
+        }
         return injectFault(
                 id -> new Fault(
                         id,
@@ -76,10 +79,8 @@ final class CellFaults {
     }
 
     /** {@code member} is null for a partition of the links between all members. */
-    synchronized CellFault applyMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
-        if (failoverDetector == null) {
-            failoverDetector = new FailoverDetector(deployment.getMembers());
-        }
+    CellFault applyMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
+        noteRoles();
         return injectFault(
                 id -> Fault.createForMembers(
                         id, kind, member == null ? Fault.Role.MEMBER_LINKS : Fault.Role.MEMBER, agent, step, 0),
@@ -87,7 +88,7 @@ final class CellFaults {
                         .injectFault(fault, member));
     }
 
-    /** Returns the state before the first fault of a member since the last call, if there was one. */
+    /** Returns the state before the first fault that hit a member since the last call, if there was one. */
     synchronized Optional<FailoverDetector> pollFailoverDetector() {
         Optional<FailoverDetector> detector = Optional.ofNullable(failoverDetector);
         failoverDetector = null;
@@ -111,6 +112,12 @@ final class CellFaults {
         tasks.runInParallel(hosts, host -> host.getIncarnation().ensureExited());
         tasks.runInParallel(hosts, Host::restoreReadiness);
         hosts.forEach(Host::releaseReservation);
+    }
+
+    private synchronized void noteRoles() {
+        if (failoverDetector == null) {
+            failoverDetector = new FailoverDetector(deployment.getMembers());
+        }
     }
 
     private synchronized CellFault injectFault(

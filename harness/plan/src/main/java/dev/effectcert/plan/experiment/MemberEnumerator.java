@@ -1,6 +1,8 @@
 package dev.effectcert.plan.experiment;
 
+import static dev.effectcert.plan.experiment.ActionKind.CRASH_ALL_HOSTS;
 import static dev.effectcert.plan.experiment.ActionKind.CRASH_MEMBER;
+import static dev.effectcert.plan.experiment.ActionKind.CRASH_SERVICES;
 import static dev.effectcert.plan.experiment.ActionKind.CRASH_UNREPLICATED_MEMBER;
 import static dev.effectcert.plan.experiment.ActionKind.HOLD_MEMBER_LINKS;
 import static dev.effectcert.plan.experiment.ActionKind.HOLD_STEP;
@@ -39,7 +41,8 @@ final class MemberEnumerator {
                                 .flatMap(MemberEnumerator::streamServingFaults)
                                 .map(fault -> createExperiment(TWO_STEPS, fault)),
                         NodeId.listMembers(manifest).stream().flatMap(MemberEnumerator::streamNamedFaults),
-                        streamTakeovers(manifest))
+                        streamTakeovers(manifest),
+                        streamStalePrimaries())
                 .flatMap(experiments -> experiments)
                 .toList();
     }
@@ -79,16 +82,30 @@ final class MemberEnumerator {
     /** A successor that reads from a lagging replica misses a claim, or the checkpoint of a settled step. */
     private static Stream<Experiment> streamTakeovers(Manifest manifest) {
         Injection firstHold = new Injection(FIRST_GATE, HOLD_MEMBER_LINKS, COMPLETION);
+        Injection slowStep = new Injection(SECOND_GATE, HOLD_STEP, PAST_TIMEOUTS);
+        Injection lastCrash = createCrash(manifest, SECOND_EFFECT);
         return Stream.of(
                 createExperiment(TWO_STEPS, firstHold, createCrash(manifest, FIRST_EFFECT)),
+                createExperiment(TWO_STEPS, new Injection(SECOND_GATE, HOLD_MEMBER_LINKS, COMPLETION), lastCrash),
+                createExperiment(TWO_STEPS, firstHold, slowStep, lastCrash),
+                // A restarted replica may serve its old state while it resynchronizes, which the hold prolongs.
                 createExperiment(
                         TWO_STEPS,
-                        new Injection(SECOND_GATE, HOLD_MEMBER_LINKS, COMPLETION),
-                        createCrash(manifest, SECOND_EFFECT)),
-                createExperiment(
-                        TWO_STEPS,
+                        new Injection(Point.SUBMISSION, CRASH_SERVICES, AT_ONCE),
                         firstHold,
-                        new Injection(SECOND_GATE, HOLD_STEP, PAST_TIMEOUTS),
-                        createCrash(manifest, SECOND_EFFECT)));
+                        slowStep,
+                        lastCrash));
+    }
+
+    /**
+     * A host that knew the workflow before its completion may only be slow to start a step. One that is restarted when the stale
+     * primary returns has provably claimed it afterwards.
+     */
+    private static Stream<Experiment> streamStalePrimaries() {
+        return Stream.of(CRASH_MEMBER, PAUSE_MEMBER)
+                .map(action -> createExperiment(
+                        TWO_STEPS,
+                        new Injection(FIRST_EFFECT, action, COMPLETION),
+                        new Injection(Point.COMPLETION, CRASH_ALL_HOSTS, AT_ONCE)));
     }
 }

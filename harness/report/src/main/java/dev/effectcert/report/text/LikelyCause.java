@@ -21,6 +21,12 @@ public enum LikelyCause {
     STORE_LOST_DATA(
             "After its crash, the store had no record of a step that had run",
             "Make the service persist claims, deliveries and completions before it replies."),
+    FAILOVER_LOST_WRITE(
+            "After a fault of one member, the store served a state that lacked a confirmed write",
+            "Confirm a claim or a completion only once every member that can take over has it, and let a replaced primary serve nothing."),
+    LAGGING_REPLICA_READ(
+            "A successor acted on the state of a lagging replica",
+            "Read claims and checkpoints from the primary, in the transaction of the claim."),
     START_NOT_IDEMPOTENT(
             "Submitting a workflow again reran it",
             "Store the id of every workflow durably, completed ones included, and ignore a start request for a known id."),

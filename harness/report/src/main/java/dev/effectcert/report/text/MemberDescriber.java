@@ -26,7 +26,9 @@ final class MemberDescriber {
                         List.of(client.namesHost() ? client.index() : StepEvent.SERVICES),
                         Kind.DETAIL,
                         "served",
-                        "%s served the workflow for %s".formatted(formatMember(member), topology.formatName(client)));
+                        client.namesHost()
+                                ? "its link to %s began to carry the workflow's id".formatted(formatMember(member))
+                                : "%s sent the workflow's id to %s".formatted(formatMember(client), formatMember(member)));
             case FailoverObserved _ ->
                 new EventText(
                         List.of(StepEvent.SERVICES), Kind.NEUTRAL, "failover", "the members have changed their roles");
@@ -43,7 +45,7 @@ final class MemberDescriber {
                 + switch (fault.kind()) {
                     case PAUSE -> " was paused";
                     case PARTITION -> " was isolated from the other members";
-                    default -> " crashed and was down";
+                    default -> " was killed and stayed down";
                 };
     }
 

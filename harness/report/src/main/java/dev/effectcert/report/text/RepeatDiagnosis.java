@@ -1,5 +1,6 @@
 package dev.effectcert.report.text;
 
+import java.util.stream.Stream;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -64,7 +65,8 @@ final class RepeatDiagnosis {
         if (previous.attempt().executionId().equals(repeat.attempt().executionId())) {
             return LikelyCause.NEW_DELIVERY_ID;
         }
-        return explainLateRepeat()
+        return explainByMemberFault()
+                .or(this::explainLateRepeat)
                 .or(() -> injections.stream()
                         .flatMap(injection -> explainByAction(injection.action()).stream())
                         .findFirst())
@@ -74,6 +76,18 @@ final class RepeatDiagnosis {
                 .or(this::explainByHold)
                 .or(this::explainByFailedRequest)
                 .orElseGet(this::inferCauseWithoutFault);
+    }
+
+    private Optional<LikelyCause> explainByMemberFault() {
+        return injections.stream()
+                .flatMap(injection -> switch (injection.action()) {
+                    case CRASH_MEMBER, PAUSE_MEMBER, ISOLATE_MEMBER, CRASH_UNREPLICATED_MEMBER ->
+                        history.hasChangedMember() ? Stream.of(LikelyCause.FAILOVER_LOST_WRITE) : Stream.empty();
+                    case HOLD_MEMBER_LINKS ->
+                        history.hasChangedMember() ? Stream.of(LikelyCause.LAGGING_REPLICA_READ) : Stream.empty();
+                    default -> Stream.<LikelyCause>empty();
+                })
+                .findFirst();
     }
 
     /** Each of these actions tests one mechanism. */

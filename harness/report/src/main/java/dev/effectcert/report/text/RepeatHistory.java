@@ -1,5 +1,7 @@
 package dev.effectcert.report.text;
 
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
+import java.util.stream.Stream;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
@@ -26,6 +28,17 @@ record RepeatHistory(Plan plan, List<StepEvent> events, StepExecution previous, 
     }
 
     /** Lists the faults of {@link #findExperiment} whose points had been reached when the repeat started. */
+    /** Returns whether more than one member has served the workflow. */
+    boolean hasChangedMember() {
+        return events.stream()
+                        .flatMap(event -> event.getEvent() instanceof MemberServed served
+                                ? Stream.of(served.member())
+                                : Stream.empty())
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
     List<Injection> listReachedInjections() {
         List<Injection> reached = new ArrayList<>();
         findExperiment().ifPresent(experiment -> {

@@ -42,7 +42,7 @@ final class FactSelector {
         this.premises = premises;
         timeouts = premises.timeouts();
         certainty = premises.certainty();
-        memberFilter = new MemberFactFilter(history, step, timeouts.stallNs());
+        memberFilter = new MemberFactFilter(history, step, timeouts);
         anomalies = step.indexAckAnomalies();
         claims = new ArrayList<>(step.listHolds());
         claims.removeIf(hold -> hold.kind() == Kind.GATE_HOLD);

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * Says which faults of members touched an executor of {@code step}. The others count only through the waits and the failed
  * requests that they caused, which are noise.
  */
-record MemberFactFilter(RunHistory history, StepRecords step, long stallNs) {
+record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts timeouts) {
     /** Returns true for every fact that is not about members. */
     boolean touchesExecutor(Fact fact, Sender executor, int agent) {
         if (!fact.kind().hitsMembers()) {
@@ -24,7 +24,7 @@ record MemberFactFilter(RunHistory history, StepRecords step, long stallNs) {
         }
         return history.processFacts()
                 .findMember(fact)
-                .map(member -> hasServed(member, fact, executor, agent))
+                .map(member -> hasServed(member, fact, executor, agent) && !hasCompletedEarlyIn(fact))
                 .orElseGet(() -> !hasAdvancedDuring(fact));
     }
 
@@ -33,7 +33,7 @@ record MemberFactFilter(RunHistory history, StepRecords step, long stallNs) {
         PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
         // A grant that a held member kept back reaches its host at the end of the hold.
         TimeRange period = fault.period();
-        long lastNs = stallNs
+        long lastNs = timeouts.stallNs()
                 + (fault.kind() == Kind.MEMBER_HOLD ? period.maxNs() : period.minNs() + fault.startUncertaintyNs());
         TimeRange lastOnHost = history.clocks().convertRange(new TimeRange(lastNs, lastNs), fault.agent(), agent);
         return members.hasServedHost(member, workflow, executor.host(), lastOnHost.maxNs())
@@ -45,13 +45,28 @@ record MemberFactFilter(RunHistory history, StepRecords step, long stallNs) {
                                 .isPresent());
     }
 
-    /** Returns whether a dependent step began, or the workflow was complete, in {@code hold} and before the step was repeated. */
+    /** An isolated member that completed the workflow before any lease could end was still serving. */
+    private boolean hasCompletedEarlyIn(Fact fault) {
+        TimeRange firstLease = new TimeRange(fault.getStartNs(), fault.getStartNs() + timeouts.takeoverNs());
+        return fault.kind() == Kind.MEMBER_HOLD
+                && hasAdvanced(streamCompletion(), fault.period().intersectRange(firstLease), fault.agent());
+    }
+
+    /** A store that let the workflow advance during {@code hold} does not wait for the links between its members. */
     private boolean hasAdvancedDuring(Fact hold) {
-        return Stream.<Recorded<?>>concat(
-                        step.getDependentStarts().stream(), history.findCompletionOfStep(step.getStep()).stream())
-                .filter(progress -> hold.period().overlapsRange(history.clocks().convertTime(progress, hold.agent())))
-                .anyMatch(progress -> step.getExecutions().stream()
-                                .filter(execution -> history.clocks().isBefore(execution.start(), progress))
+        return hasAdvanced(
+                Stream.concat(step.getDependentStarts().stream(), streamCompletion()), hold.period(), hold.agent());
+    }
+
+    private Stream<Recorded<?>> streamCompletion() {
+        return history.findCompletionOfStep(step.getStep()).stream().map(completion -> completion);
+    }
+
+    /** Returns whether one of {@code progress} lies in {@code period}, and precedes the step's second execution. */
+    private boolean hasAdvanced(Stream<Recorded<?>> progress, TimeRange period, int agent) {
+        return progress.filter(record -> period.overlapsRange(history.clocks().convertTime(record, agent)))
+                .anyMatch(record -> step.getExecutions().stream()
+                                .filter(execution -> history.clocks().isBefore(execution.start(), record))
                                 .count()
                         == 1);
     }

@@ -1,0 +1,15 @@
+# A successor reads the checkpoints from the lagging replica.
+name: read-replica-checkpoints
+guarantee: effectively-once
+files: [jvm.args, host.args, replicated-store.args, target/variants.jar, target/lib]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    send-then-record, replica-checkpoints]
+  executors: 16
+services:
+  - name: store
+    replicas: 2
+    ports: {client: 7000, peer: 7001}
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@replicated-store.args", read-replica]
+    claimLink: true

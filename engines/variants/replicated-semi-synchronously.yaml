@@ -1,0 +1,15 @@
+# An isolated primary stops waiting for the backup, which takes over too.
+name: replicated-semi-synchronously
+guarantee: effectively-once
+files: [jvm.args, host.args, replicated-store.args, target/variants.jar, target/lib]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    send-then-record]
+  executors: 16
+services:
+  - name: store
+    replicas: 2
+    ports: {client: 7000, peer: 7001}
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@replicated-store.args", semi-synchronous]
+    claimLink: true

@@ -1,0 +1,15 @@
+# A primary and a backup that takes over. Each reply waits for the backup.
+name: replicated
+guarantee: effectively-once
+files: [jvm.args, host.args, replicated-store.args, target/variants.jar, target/lib]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost,
+    send-then-record]
+  executors: 16
+services:
+  - name: store
+    replicas: 2
+    ports: {client: 7000, peer: 7001}
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@replicated-store.args", synchronous]
+    claimLink: true
