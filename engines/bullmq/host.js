@@ -14,8 +14,8 @@ const STALLED_INTERVAL_MS = 500;
 const JOB_OPTIONS = { attempts: 10, backoff: RETRY_DELAY_MS };
 
 const gateway = new GatewayClient(1000);
-const connection = openConnection(getServicePort("redis"));
-const claimConnection = openConnection(getClaimPort("redis"));
+const connection = openConnection(false);
+const claimConnection = openConnection(true);
 const workerOptions = {
   connection,
   lockDuration: 3000,
@@ -65,10 +65,34 @@ async function getJobState(queueName, jobId) {
   return dispatchQueue.getJobState(jobId).finally(() => dispatchQueue.close());
 }
 
-/** @param {number} port */
-function openConnection(port) {
-  const options = { maxRetriesPerRequest: null, retryStrategy: () => RETRY_DELAY_MS };
-  return new Redis(port, "127.0.0.1", options).setMaxListeners(0).on("error", console.error);
+/** @param {boolean} isClaimLink */
+function openConnection(isClaimLink) {
+  const server = listAddresses("SENTINEL_CLIENT").length
+    ? createSentinelOptions(isClaimLink)
+    : { host: "127.0.0.1", port: isClaimLink ? getClaimPort("redis") : getServicePort("redis") };
+  const options = { ...server, maxRetriesPerRequest: null, retryStrategy: () => RETRY_DELAY_MS };
+  return new Redis(options).setMaxListeners(0).on("error", console.error);
+}
+
+/**
+ * Sentinel names the primary by its ordinary address, which the claim link replaces with its own.
+ * @param {boolean} isClaimLink
+ */
+function createSentinelOptions(isClaimLink) {
+  const addresses = listAddresses(isClaimLink ? "STORE_CLIENT_CLAIM" : "STORE_CLIENT");
+  const natEntries = listAddresses("STORE_CLIENT").map(({ host, port }, index) => [`${host}:${port}`, addresses[index]]);
+  return {
+    name: "store",
+    sentinels: listAddresses("SENTINEL_CLIENT"),
+    sentinelRetryStrategy: () => RETRY_DELAY_MS,
+    natMap: Object.fromEntries(natEntries),
+  };
+}
+
+/** @param {string} linkName */
+function listAddresses(linkName) {
+  const addresses = process.env[`EFFECTCERT_SERVICE_${linkName}_ADDRESSES`]?.split(",") ?? [];
+  return addresses.map((address) => address.split(":")).map(([host, port]) => ({ host, port: Number(port) }));
 }
 
 /**

@@ -3,6 +3,7 @@ engines:
   - {engine: ../../engines/dbos/shared-executor-id.yaml, outcome: fail, scenarios: [rival-restart]}
   - {engine: ../../engines/bullmq/skip-lock-renewal.yaml, outcome: fail, scenarios: [slow-step]}
   - {engine: ../../engines/bullmq/engine.yaml, outcome: fail, profile: profiles/retried-schedule.yaml}
+  - {engine: ../../engines/bullmq/sentinel.yaml, outcome: fail, experiment: ../../engines/variants/selftest/experiments/crash-unreplicated-member.json}
   - {engine: ../../engines/quartz/default-locking.yaml, outcome: fail, profile: ../../engines/variants/selftest/profiles/short-load.yaml}
   - {engine: ../../engines/db-scheduler/prefetch.yaml, outcome: fail, experiment: experiments/occupied-workers.json}
   - {engine: ../../engines/db-scheduler/default-polling.yaml, outcome: fail, profile: profiles/delayed-messages.yaml}

@@ -1,7 +1,5 @@
 package dev.effectcert.variants;
 
-import dev.effectcert.variants.replicated.ReplicaCheckpoints;
-import dev.effectcert.variants.replicated.FailoverRelay;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.reference.host.Claimer;
 import dev.effectcert.reference.host.HostContext;
@@ -11,6 +9,8 @@ import dev.effectcert.reference.host.TickScheduler;
 import dev.effectcert.sdk.EngineHost;
 import dev.effectcert.sdk.HostEnvironment;
 import dev.effectcert.sdk.HostServer;
+import dev.effectcert.variants.replicated.FailoverRelay;
+import dev.effectcert.variants.replicated.ReplicaCheckpoints;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

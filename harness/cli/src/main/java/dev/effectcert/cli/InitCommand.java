@@ -64,7 +64,7 @@ final class InitCommand implements Callable<Integer> {
             files: [%s]
             timings:
               takeoverTimeout: 2s # the lease, less two renewal intervals
-              recoveryDeadline: 10s
+              recoveryDeadline: %s
               ackTimeout: 1s
               redeliveryHorizon: 6s # above the lease, and above twice ackTimeout
             host:
@@ -73,6 +73,8 @@ final class InitCommand implements Callable<Integer> {
             %s""".formatted(
                         Json.MAPPER.writeValueAsString(Objects.toString(absoluteDirectory.getFileName(), "engine")),
                         String.join(", ", files.keySet()) + ", " + template.packageDirectory(),
+                        // Sentinel waits 8 s before it makes a returning primary a replica.
+                        isReplicated ? "20s" : "10s",
                         template.command(),
                         formatServices(storeFile).indent(2)));
         checks.require(

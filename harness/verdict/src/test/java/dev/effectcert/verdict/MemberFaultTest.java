@@ -103,6 +103,15 @@ class MemberFaultTest {
     }
 
     @Test
+    void shouldLetACrashExcuseNoStepThatIsClaimedAfterTheFailover() {
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, -3000);
+        injectFault(Fault.Kind.CRASH, PRIMARY, -2500);
+        serveWorkflow(NodeId.ofHost(A.host()), FOLLOWER, -1000);
+
+        script.sendEffect(A, "first", 10).sendEffect(B, "second", 3000).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
     void shouldExplainARepeatByTheCrashOfAServiceBehindTheServingMember() {
         serveWorkflow(PRIMARY, LOCKS);
         injectFault(Fault.Kind.CRASH, LOCKS);
@@ -174,8 +183,12 @@ class MemberFaultTest {
     }
 
     private void serveWorkflow(NodeId client, NodeId member) {
+        serveWorkflow(client, member, 1);
+    }
+
+    private void serveWorkflow(NodeId client, NodeId member, long timeMs) {
         script.addEvent(
-                1,
+                timeMs,
                 new MemberServed(
                         client,
                         member,
@@ -183,8 +196,12 @@ class MemberFaultTest {
     }
 
     private void injectFault(Fault.Kind kind, NodeId member) {
+        injectFault(kind, member, START_MS);
+    }
+
+    private void injectFault(Fault.Kind kind, NodeId member, long startMs) {
         script.injectFault(
-                        fault -> fault.kind() == kind && fault.role() == Fault.Role.MEMBER, List.of(), START_MS, END_MS)
+                        fault -> fault.kind() == kind && fault.role() == Fault.Role.MEMBER, List.of(), startMs, END_MS)
                 .history
                 .replaceEvents(
                         FaultStarted.class,

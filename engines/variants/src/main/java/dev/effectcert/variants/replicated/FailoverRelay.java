@@ -37,7 +37,8 @@ public final class FailoverRelay {
             for (InetSocketAddress address : addresses) {
                 relay.startProbes(address, addresses.indexOf(address));
             }
-            variables.put(EnvironmentVariables.getServicePortName(HostContext.STORE_SERVICE), relay.openPort(addresses));
+            variables.put(
+                    EnvironmentVariables.getServicePortName(HostContext.STORE_SERVICE), relay.openPort(addresses));
             variables.put(
                     EnvironmentVariables.getClaimPortName(HostContext.STORE_SERVICE),
                     relay.openPort(ReplicatedStore.listAddresses(ReplicatedStore.CLIENT_PORT_NAME, true)));

@@ -49,7 +49,8 @@ final class Primary implements Member {
         if (!lastWrite.isEmpty()) {
             var _ = serveRequest(new Message(0, decodeRequest(lastWrite)));
         }
-        var _ = new PeriodicTask(HEARTBEAT_INTERVAL, 1, () -> replicateWrite(null).join());
+        var _ = new PeriodicTask(
+                HEARTBEAT_INTERVAL, 1, () -> replicateWrite(null).join());
     }
 
     @Override

@@ -9,8 +9,9 @@ import java.util.Optional;
 
 /** Claims a workflow on the primary, but after a takeover asks the backup which of its steps are recorded. */
 public final class ReplicaCheckpoints extends Claimer {
-    private final StoreClient replica = new StoreClient(
-            ReplicatedStore.listAddresses(ReplicatedStore.CLIENT_PORT_NAME, false).get(1));
+    private final StoreClient replica =
+            new StoreClient(ReplicatedStore.listAddresses(ReplicatedStore.CLIENT_PORT_NAME, false)
+                    .get(1));
 
     public ReplicaCheckpoints(HostContext context) {
         super(context);

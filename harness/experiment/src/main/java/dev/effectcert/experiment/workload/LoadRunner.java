@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +33,14 @@ public final class LoadRunner {
     private final List<Breakpoint> anchors = new ArrayList<>();
     private final List<CompletableFuture<?>> faultTasks = new ArrayList<>();
     private final List<Fault> deferredFaults = new ArrayList<>();
-    private final Semaphore serviceFaultTurn = new Semaphore(1, /* fair= */ true);
+    private final List<PlannedWorkflow> startOrder;
+    private final ServiceFaultQueue serviceFaults;
 
     public LoadRunner(RunComponents components) {
         this.components = components;
         context = components.context();
+        startOrder = listInStartOrder(context.plan());
+        serviceFaults = new ServiceFaultQueue(context.listOwnFaults(), startOrder);
         noise = new NoiseMeter(context.listOwnHosts());
         context.gateway().setEventListener(noise::observeEvent);
     }
@@ -75,7 +77,8 @@ public final class LoadRunner {
         Map<Integer, Race> races = plan.getRaces().stream().collect(Collectors.toMap(Race::workflow, race -> race));
         long startNs = System.nanoTime();
         long offeredStepCount = 0;
-        for (PlannedWorkflow workflow : listInStartOrder(plan)) {
+        for (PlannedWorkflow workflow : startOrder) {
+            serviceFaults.awaitTurn(workflow);
             if (context.share().ownsGroup(workflow.group())) {
                 // Start times come from the plan alone, so a slow start delays no later one.
                 long dueNs = startNs
@@ -142,14 +145,17 @@ public final class LoadRunner {
 
     private void runFault(Fault fault, Breakpoint anchor) {
         Optional<Sender> hit = anchor.awaitHit();
-        // A store with three members need not survive the faults of two.
-        Semaphore turn = fault.role().targetsServices() ? serviceFaultTurn : new Semaphore(1);
-        Waits.acquirePermit(turn);
-        Optional<ActiveFault> active =
-                hit.flatMap(executor -> components.faults().injectFault(fault, anchor, executor));
-        anchor.releaseRequest();
-        active.ifPresent(applied -> healAfterHold(fault, applied));
-        turn.release();
+        Runnable task = () -> {
+            Optional<ActiveFault> active =
+                    hit.flatMap(executor -> components.faults().injectFault(fault, anchor, executor));
+            anchor.releaseRequest();
+            active.ifPresent(applied -> healAfterHold(fault, applied));
+        };
+        if (fault.role().targetsServices()) {
+            serviceFaults.runFault(task);
+        } else {
+            task.run();
+        }
     }
 
     private static void healAfterHold(Fault fault, ActiveFault applied) {

@@ -29,6 +29,7 @@ class CellPoolTest {
     private final RestagingQueue restagings = new RestagingQueue();
     private boolean isStartable = true;
     private boolean isReusable = true;
+    private boolean hasFailedOver;
     private CountDownLatch concurrentJobs = new CountDownLatch(0);
     private int queuedCount;
     private int unfinishedCount;
@@ -55,6 +56,11 @@ class CellPoolTest {
         @Override
         public boolean isReusable() {
             return isReusable;
+        }
+
+        @Override
+        public boolean hasFailedOver() {
+            return hasFailedOver;
         }
 
         @Override
@@ -102,6 +108,16 @@ class CellPoolTest {
         runJobs(1, 100);
 
         assertThat(cells).hasSize(8);
+    }
+
+    @Test
+    void shouldKeepEveryCellRunningThatHasFailedOver() {
+        isReusable = false;
+        hasFailedOver = true;
+
+        runJobs(1, 20);
+
+        assertThat(cells).hasSize(20).noneMatch(FakeMember::isStopped);
     }
 
     @Test

@@ -2,7 +2,10 @@ package dev.effectcert.plan.experiment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberEnumeratorTest {
@@ -64,6 +68,27 @@ class MemberEnumeratorTest {
                         "isolate member 2 of store from the other members for longer than a lease");
     }
 
+    @ParameterizedTest
+    @CsvSource({"quick, 0", "thorough, 1", "certification, 1"})
+    void shouldPlanAtMostOneFailoverInTheLoad(String profile, int expectedCount) throws IOException {
+        List<Fault> faults = Plan.create(1, Profiles.load(profile), loadManifest(REPLICATED_STORE))
+                .getFaults();
+
+        assertThat(faults)
+                .filteredOn(fault -> fault.role() == Fault.Role.MEMBER)
+                .hasSize(expectedCount);
+        assertThat(faults)
+                .filteredOn(fault -> fault.role() == Fault.Role.STANDBY_MEMBER)
+                .hasSize(3 * expectedCount);
+    }
+
+    @Test
+    void shouldLetAReplicatedStoreCertify() throws IOException {
+        assertThat(Plan.create(1, Profiles.load("certification"), loadManifest(REPLICATED_STORE))
+                        .isCertifying())
+                .isTrue();
+    }
+
     private List<Injection> listFaults(String services) throws IOException {
         return listRequired(services).stream()
                 .flatMap(experiment -> experiment.injections().stream())
@@ -71,6 +96,13 @@ class MemberEnumeratorTest {
     }
 
     private List<Experiment> listRequired(String services) throws IOException {
+        Manifest manifest = loadManifest(services);
+        List<Point> points = List.of(Point.SUBMISSION, CLAIM_REPLY, GATE, EFFECT, WRITE, Point.COMPLETION);
+        return Enumerator.listRequired(
+                manifest, new Trace(Enumerator.listBases(manifest, 1).getFirst(), points, true, false));
+    }
+
+    private Manifest loadManifest(String services) throws IOException {
         String yaml = """
                 name: example
                 guarantee: effectively-once
@@ -78,9 +110,6 @@ class MemberEnumeratorTest {
                 host: {command: [host]}
                 services: [%s]
                 """.formatted(services);
-        Manifest manifest = Manifests.load(Files.writeString(directory.resolve("engine.yaml"), yaml));
-        List<Point> points = List.of(Point.SUBMISSION, CLAIM_REPLY, GATE, EFFECT, WRITE, Point.COMPLETION);
-        return Enumerator.listRequired(
-                manifest, new Trace(Enumerator.listBases(manifest, 1).getFirst(), points, true, false));
+        return Manifests.load(Files.writeString(directory.resolve("engine.yaml"), yaml));
     }
 }

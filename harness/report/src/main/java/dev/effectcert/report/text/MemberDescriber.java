@@ -28,7 +28,8 @@ final class MemberDescriber {
                         "served",
                         client.namesHost()
                                 ? "its link to %s began to carry the workflow's id".formatted(formatMember(member))
-                                : "%s sent the workflow's id to %s".formatted(formatMember(client), formatMember(member)));
+                                : "%s sent the workflow's id to %s"
+                                        .formatted(formatMember(client), formatMember(member)));
             case FailoverObserved _ ->
                 new EventText(
                         List.of(StepEvent.SERVICES), Kind.NEUTRAL, "failover", "the members have changed their roles");

@@ -1,6 +1,5 @@
 package dev.effectcert.report.text;
 
-import java.util.stream.Stream;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -23,6 +22,7 @@ import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.verdict.Reason;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Infers the {@link LikelyCause} of a repeat. The rules run from the most specific evidence to the least. */
 final class RepeatDiagnosis {

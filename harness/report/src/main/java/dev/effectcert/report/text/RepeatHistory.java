@@ -1,13 +1,12 @@
 package dev.effectcert.report.text;
 
-import dev.effectcert.evidence.event.MemberEvent.MemberServed;
-import java.util.stream.Stream;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Answers what happened to a step before {@code repeat} started, and since {@code previous} did. */
 record RepeatHistory(Plan plan, List<StepEvent> events, StepExecution previous, StepExecution repeat) {

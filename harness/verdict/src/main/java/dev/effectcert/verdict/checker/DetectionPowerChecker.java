@@ -119,8 +119,9 @@ final class DetectionPowerChecker implements Checker {
                     && history.incarnations().getLifetime(sender).containsTime(timeNs)
                     && history.processFacts()
                             .streamForHost(sender.host(), agent)
-                            .noneMatch(fault ->
-                                    !fault.kind().isNoise() && fault.period().containsTime(timeNs))) {
+                            .noneMatch(fault -> !fault.kind().isNoise()
+                                    && !fault.kind().hitsMembers()
+                                    && fault.period().containsTime(timeNs))) {
                 return Optional.of(new EvidenceRecord(
                         new RecordId(agent, Long.MAX_VALUE),
                         timeNs,

@@ -5,9 +5,11 @@ import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.ServiceSpec;
+import dev.effectcert.verdict.timeline.TimeRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -47,12 +49,21 @@ public final class ServingMembers {
 
     /** Returns whether {@code member} had served {@code workflow} for {@code host} by {@code timeNs}, on that host's clock. */
     public boolean hasServedHost(NodeId member, PlannedWorkflow workflow, int host, long timeNs) {
-        return hasLink(workflow, encodeLink(host, member), timeNs);
+        return findFirstTimeNs(workflow, host, member) < Math.min(timeNs, TimeRange.INFINITY_NS);
     }
 
     /** Returns whether another service had sent {@code workflow} to {@code member} by {@code timeNs}, on the services' clock. */
     public boolean hasServedService(NodeId member, PlannedWorkflow workflow, long timeNs) {
-        return hasLink(workflow, encodeLink(MEMBER_CLIENT, member), timeNs);
+        return hasServedHost(member, workflow, MEMBER_CLIENT, timeNs);
+    }
+
+    /** Returns when, after {@code crashNs}, another member of the same service began to serve {@code host}, or infinity. */
+    public long findReplacementNs(NodeId member, PlannedWorkflow workflow, int host, long crashNs) {
+        return members.stream()
+                .filter(other -> Objects.equals(other.service(), member.service()) && !other.equals(member))
+                .mapToLong(other -> findFirstTimeNs(workflow, host, other))
+                .filter(timeNs -> timeNs > crashNs)
+                .reduce(TimeRange.INFINITY_NS, Math::min);
     }
 
     /**
@@ -68,14 +79,16 @@ public final class ServingMembers {
         return mayServeUnseen(member) || usedLinks.contains(encodeLink(host, member));
     }
 
-    private boolean hasLink(PlannedWorkflow workflow, long link, long timeNs) {
+    /** Returns when the link first carried the id of {@code workflow}, or infinity. */
+    private long findFirstTimeNs(PlannedWorkflow workflow, int client, NodeId member) {
         LongArrayList links = linksByWorkflow.get(workflow.index());
+        long link = encodeLink(client, member);
         for (int index = 0; links != null && index < links.size(); index += 2) {
-            if (links.getLong(index) == link && links.getLong(index + 1) <= timeNs) {
-                return true;
+            if (links.getLong(index) == link) {
+                return links.getLong(index + 1);
             }
         }
-        return false;
+        return TimeRange.INFINITY_NS;
     }
 
     private long encodeLink(int client, NodeId member) {

@@ -58,9 +58,11 @@ final class FactSelector {
         TimeRange window = new TimeRange(claimNs - timeouts.getSettlementNs(), findLastRecordNs(agent));
         List<Fact> selected = new ArrayList<>();
         Consumer<Fact> selector = fact -> {
-            if (fact.sender() == null
-                    ? memberFilter.touchesExecutor(fact, executor, agent)
-                    : executor.equals(fact.sender())) {
+            if (fact.kind().hitsMembers()) {
+                memberFilter
+                        .selectFault(fact, executor, agent)
+                        .ifPresent(fault -> addFact(fault, agent, window, selected));
+            } else if (fact.sender() == null || executor.equals(fact.sender())) {
                 addFact(
                         classifyReset(classifyReplyHold(fact, startNs, attempts), executor, activity),
                         agent,

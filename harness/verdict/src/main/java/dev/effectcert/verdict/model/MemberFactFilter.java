@@ -10,6 +10,7 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -17,32 +18,60 @@ import java.util.stream.Stream;
  * requests that they caused, which are noise.
  */
 record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts timeouts) {
-    /** Returns true for every fact that is not about members. */
-    boolean touchesExecutor(Fact fact, Sender executor, int agent) {
-        if (!fact.kind().hitsMembers()) {
-            return true;
+    /** Returns the part of {@code fault}, which hits members, that touched {@code executor}. */
+    Optional<Fact> selectFault(Fact fault, Sender executor, int agent) {
+        NodeId member = history.processFacts().findMember(fault).orElse(null);
+        if (member == null) {
+            return Optional.of(fault).filter(hold -> !hasAdvancedDuring(hold));
         }
-        return history.processFacts()
-                .findMember(fact)
-                .map(member -> hasServed(member, fact, executor, agent) && !hasCompletedEarlyIn(fact))
-                .orElseGet(() -> !hasAdvancedDuring(fact));
+        if (!hasServed(member, fault, executor, agent) || hasCompletedEarlyIn(fault)) {
+            return Optional.empty();
+        }
+        return Optional.of(fault.kind() == Kind.MEMBER_OUTAGE ? endAtFailover(fault, member, executor, agent) : fault);
     }
 
     private boolean hasServed(NodeId member, Fact fault, Sender executor, int agent) {
         ServingMembers members = history.streams().getServingMembers();
-        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
         // A grant that a held member kept back reaches its host at the end of the hold.
-        TimeRange period = fault.period();
         long lastNs = timeouts.stallNs()
-                + (fault.kind() == Kind.MEMBER_HOLD ? period.maxNs() : period.minNs() + fault.startUncertaintyNs());
-        TimeRange lastOnHost = history.clocks().convertRange(new TimeRange(lastNs, lastNs), fault.agent(), agent);
-        return members.hasServedHost(member, workflow, executor.host(), lastOnHost.maxNs())
-                || members.hasServedService(member, workflow, lastNs)
+                + (fault.kind() == Kind.MEMBER_HOLD
+                        ? fault.getEndNs()
+                        : fault.getStartNs() + fault.startUncertaintyNs());
+        TimeRange periodOnHost = history.clocks().convertRange(fault.period(), fault.agent(), agent);
+        return members.hasServedHost(
+                        member, getWorkflow(), executor.host(), convertLatestNs(lastNs, fault.agent(), agent))
+                || members.hasServedService(member, getWorkflow(), lastNs)
                 || (members.mayServeUnseen(member)
                         && history.connectionFacts()
-                                .findFailedRequest(
-                                        executor, member, history.clocks().convertRange(period, fault.agent(), agent))
+                                .findFailedRequest(executor, member, periodOnHost)
                                 .isPresent());
+    }
+
+    /** A crash excuses no step that the host claims once another member serves the workflow for it. */
+    private Fact endAtFailover(Fact outage, NodeId member, Sender executor, int agent) {
+        long crashNs = outage.getStartNs() + outage.startUncertaintyNs();
+        long failoverNs = history.streams()
+                .getServingMembers()
+                .findReplacementNs(
+                        member, getWorkflow(), executor.host(), convertLatestNs(crashNs, outage.agent(), agent));
+        long endNs = Math.min(outage.getEndNs(), convertLatestNs(failoverNs, agent, outage.agent()));
+        return new Fact(
+                outage.kind(),
+                null,
+                outage.agent(),
+                new TimeRange(outage.getStartNs(), endNs),
+                outage.records(),
+                outage.startUncertaintyNs());
+    }
+
+    private long convertLatestNs(long timeNs, int sourceAgent, int targetAgent) {
+        return history.clocks()
+                .convertRange(new TimeRange(timeNs, timeNs), sourceAgent, targetAgent)
+                .maxNs();
+    }
+
+    private PlannedWorkflow getWorkflow() {
+        return history.plan().getWorkflowOfStep(step.getStep());
     }
 
     /** An isolated member that completed the workflow before any lease could end was still serving. */

@@ -1,0 +1,1 @@
+../../sdk/stores/redis-member.sh

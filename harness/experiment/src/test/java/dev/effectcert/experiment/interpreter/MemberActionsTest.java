@@ -1,0 +1,68 @@
+package dev.effectcert.experiment.interpreter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Release;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MemberActionsTest {
+    private static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
+
+    @ParameterizedTest
+    @CsvSource({
+        "CRASH_MEMBER, COMPLETION, CRASH of member 0, held",
+        "PAUSE_MEMBER, COMPLETION, PAUSE of member 0, held",
+        "ISOLATE_MEMBER, RECOVERY_DEADLINE, PARTITION of member 0, sent",
+        "HOLD_MEMBER_LINKS, COMPLETION, PARTITION of all members, sent"
+    })
+    void shouldLetTheOwnerContinueOnlyIntoAFaultOfLinks(
+            ActionKind action, Release release, String expectedCall, String expectedGateState) {
+        FakeCell cell = new FakeCell(new Injection(GATE, action, release));
+
+        FakeCell.Response gate = cell.enterGate(1, 0);
+        cell.advanceClock(10);
+
+        assertThat(cell.calls).contains(expectedCall);
+        assertThat(gate.state).isEqualTo(expectedGateState);
+    }
+
+    @Test
+    void shouldHitTheMemberThatTheInjectionNames() {
+        FakeCell cell = new FakeCell(
+                new Injection(GATE, ActionKind.CRASH_MEMBER, Release.AT_ONCE, NodeId.ofMember("store", 2)));
+
+        cell.enterGate(1, 0);
+
+        assertThat(cell.calls).contains("CRASH of member 2");
+    }
+
+    @Test
+    void shouldReleaseTheLinksOnlyAfterTheCrashAndKeepTheMemberDownForAFailover() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.CRASH_UNREPLICATED_MEMBER, Release.COMPLETION));
+        cell.enterGate(1, 0);
+        cell.storeEffect(1, 0);
+        cell.storeEffect(1, 1);
+        cell.advanceClock(100);
+        assertThat(cell.calls).contains("PARTITION of all members").doesNotContain("CRASH of member 0");
+
+        cell.faultApplication = new CompletableFuture<>();
+        cell.isCompleted = true;
+        cell.advanceClock(4000);
+        assertThat(cell.calls).contains("CRASH of member 0").doesNotContain("heal PARTITION of all members");
+
+        cell.faultApplication.complete(true);
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("heal PARTITION of all members").doesNotContain("heal CRASH of member 0");
+
+        cell.advanceClock(Math.toIntExact(
+                cell.getManifest().timings().recoveryDeadline().multipliedBy(2).toMillis()));
+        assertThat(cell.calls).contains("heal CRASH of member 0");
+    }
+}

@@ -1,0 +1,62 @@
+package dev.effectcert.proxy.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.FakeRecorder;
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
+import dev.effectcert.plan.Link;
+import dev.effectcert.plan.NodeId;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+class MemberMonitorTest {
+    private static final NodeId HOST = NodeId.ofHost(1);
+    private static final NodeId PRIMARY = NodeId.ofMember("store", 0);
+    private static final NodeId FOLLOWER = NodeId.ofMember("store", 1);
+    private static final NodeId SERVER = NodeId.ofMember("server", 0);
+    private static final String ID = WorkflowIds.formatId(7);
+
+    private final FakeRecorder recorder = new FakeRecorder();
+    private final MemberMonitor monitor = new MemberMonitor(recorder);
+
+    @Test
+    void shouldRecordEachMemberThatCarriesAWorkflowForAHostOnce() {
+        sendData(HOST, PRIMARY, /* fromClient= */ false, ID);
+        sendData(HOST, PRIMARY, /* fromClient= */ true, ID);
+        sendData(SERVER, HOST, /* fromClient= */ true, ID);
+        sendData(HOST, FOLLOWER, /* fromClient= */ true, "PING");
+
+        assertThat(recorder.events)
+                .containsExactly(new MemberServed(HOST, PRIMARY, 7), new MemberServed(HOST, SERVER, 7));
+        assertThat(monitor.findServingMember(HOST.index())).contains(SERVER);
+    }
+
+    @Test
+    void shouldTakeNoReplicationForService() {
+        sendData(PRIMARY, FOLLOWER, /* fromClient= */ true, ID);
+        sendData(NodeId.ofMember("replica", 0), PRIMARY, /* fromClient= */ false, ID);
+
+        assertThat(recorder.events).isEmpty();
+    }
+
+    @Test
+    void shouldRecordTheStoreBehindAServer() {
+        sendData(SERVER, PRIMARY, /* fromClient= */ true, ID);
+
+        assertThat(recorder.events).containsExactly(new MemberServed(SERVER, PRIMARY, 7));
+    }
+
+    @Test
+    void shouldNameTheLastContactedMemberIfNoIdIsVisible() {
+        sendData(HOST, FOLLOWER, /* fromClient= */ true, "opaque");
+
+        assertThat(monitor.findServingMember(HOST.index())).contains(FOLLOWER);
+        assertThat(monitor.listServingMembers()).isEmpty();
+    }
+
+    private void sendData(NodeId source, NodeId target, boolean fromClient, String text) {
+        monitor.observeLink(new Link(source, target, 1, false))
+                .onData(fromClient, Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.US_ASCII)));
+    }
+}
