@@ -80,7 +80,10 @@ function openConnection(isClaimLink) {
  */
 function createSentinelOptions(isClaimLink) {
   const addresses = listAddresses(isClaimLink ? "STORE_CLIENT_CLAIM" : "STORE_CLIENT");
-  const natEntries = listAddresses("STORE_CLIENT").map(({ host, port }, index) => [`${host}:${port}`, addresses[index]]);
+  const natEntries = listAddresses("STORE_CLIENT").map(({ host, port }, index) => [
+    `${host}:${port}`,
+    addresses[index],
+  ]);
   return {
     name: "store",
     sentinels: listAddresses("SENTINEL_CLIENT"),

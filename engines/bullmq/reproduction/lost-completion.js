@@ -17,7 +17,7 @@ const OBSERVATION_MS = 10_000;
 const directory = await mkdtemp(join(tmpdir(), "lost-completion-"));
 /** @type {import("node:child_process").ChildProcess[]} */
 const servers = [];
-process.on("exit", () => servers.forEach((server) => server.kill("SIGKILL")));
+process.on("exit", () => servers.map((server) => server.kill("SIGKILL")));
 
 /** @param {import("node:net").Server} server */
 async function listenOnFreePort(server) {
