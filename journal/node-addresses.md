@@ -80,20 +80,29 @@ Each row is one run with 8 hosts, and each passed. "Sidecar" is an idle service 
 The first two rows are a single pair, so they do not establish a cost. In the last, 456 waits of `WAIT` were recorded as delays, and 18% of the
 concurrent synthetic duplicates would have blocked rather than failed. The cause of those waits was not found. No run had more than 8 hosts, or a second machine.
 
-## What remains
+## The default for every manifest
 
-Only a manifest with `replicas` or `ports` gets namespaces, which `Manifest.needsNodeNamespaces` decides. So the detection of bypasses stays for all others.
-The runs with a sidecar show that the links work for them. Making that the default still needs:
+At first only a manifest with `replicas` or `ports` had namespaces, and all others kept the detection of bypasses: socket tables, sampled
+Unix sockets, and pauses of the services. It missed short connections, and its pauses could outlast a lease. It is deleted, with the sandbox's own network and `SocketBroker`.
+The shared-network links of `LinkProxy` stay, because the fallback needs them.
 
-1. **A mount namespace for each node,** with its own `/tmp`, `/dev/shm` and `/run`, and no other node's data directory. A socket file crosses network namespaces, so
-   `UnixBypasses` cannot go before that. And every cell now has the same ports, so a service that names a file after its port, as PostgreSQL's socket is named, would collide.
-2. **A fallback** where namespaces or `tproxy` are unavailable: `quick` and `thorough` run an engine with one service in the shared network, record that, and do not certify. Today such a machine runs every
-   manifest without the new keys as before, and refuses the others when it creates the first namespace. That refusal belongs before the run starts.
-3. **A decision for `run`,** whose engines can now reach a store or a test's server outside the deployment. A namespace ends that, and needs an upgrade note.
-4. **Full-size runs** with 200 and 1,000 hosts, alternating with the shared network. A host costs about seven more descriptors, which `Preflight` does not count.
+A socket file crosses network namespaces, so each node also has a mount namespace.
 
-Then delete `BypassMonitor`, `ProxyBypasses`, `UnixBypasses`, `PauseBudget`, `PeerPortFilter`, `SocketPeers`, `UnixPeers`, both socket tables, `SocketBroker` with `SocketPool`,
-and the links of `LinkProxy` that `NodeLinks` replaces.
+| Option | Result |
+|---|---|
+| Only a private `/tmp`, `/dev/shm` and `/run` | Leaves the build directory and the home directory, where a relative socket path lands |
+| An overlay on each shared directory | Keeps programs that write beside their code working, but fails on a root file system that is itself an overlay, and with locked submounts. Rejected by reasoning |
+| `unshare` and `mount` in each process's command | `mount` of util-linux 2.38 cannot make a tree read-only, and each start would pay for a dozen programs |
+| **The broker makes the whole tree read-only with `mount_setattr`, and binds the node's own directories** | Chosen. The contract already forbade state outside the data directory |
+
+- A private `/tmp` would hide a build in `/tmp`, and the jars beside it. So the subdirectories of `/tmp` that contain the build, the harness, the JDK, the home directory or an entry of `PATH` are bound back, read-only.
+- Without root, the broker's user namespace was a child of the sandbox's, and so could not enter the sandbox's mounts to copy them. It is now the parent. The engine thereby lost its capabilities over the nodes' namespaces.
+- The mount namespace is created at a node's first start, when its image is mounted and its directories are known.
+- A node's spare sockets begin at 2 and double only when they have run out, since every cell now has namespaces and 32 for each member would cost 8,000 descriptors at 256 cells.
+- **Wrong guess:** that the broker's jar can be found through its class's code source. With the AOT cache that was null, and the first run with the reference engine ended `runner_blocked`.
+
+**The fallback** is decided once, by the command that starts a local run, and is part of the run description. An agent never falls back by itself: two agents
+that disagreed would not understand each other's tunnels, and a passing failure, such as a lack of descriptors, would silently weaken a run.
 
 Faults of members need these:
 

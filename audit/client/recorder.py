@@ -3,10 +3,12 @@
 import contextlib
 import json
 import threading
+import time
 from pathlib import Path
 from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 
 from audit.client.record_log import RecordLog
+from audit.engine import run_activity
 from audit.engine.network import start_listener
 from audit.engine.settings import LISTENER_FILE_NAME
 
@@ -27,6 +29,12 @@ class Recorder(ThreadingUnixStreamServer):
         socket_path.chmod(0o666)
         self._listener_path = socket_path.with_name(LISTENER_FILE_NAME)
         self.log = RecordLog(path)
+        self._event_times: dict[tuple[str, str | None], float] = {}
+
+    def update_activity(self, run: str, event: str | None) -> float:
+        """Notes `event`, and returns the seconds since the last effect of `run`, or 0 before its load has ended."""
+        now = self._event_times[run, event] = time.monotonic()
+        return now - self._event_times.get((run, "effect"), now) if (run, "load-end") in self._event_times else 0.0
 
     def start_thread(self) -> None:
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -38,7 +46,7 @@ class Recorder(ThreadingUnixStreamServer):
 
 
 class RecordHandler(StreamRequestHandler):
-    """A host keeps one connection until it exits, and its first record is `host-start`."""
+    """A host keeps one connection until it exits, and its first record is `host-start`. See also `run_activity`."""
 
     server: Recorder
 
@@ -48,6 +56,9 @@ class RecordHandler(StreamRequestHandler):
             for line in self.rfile:
                 if line.endswith(b"\n"):
                     start = start or json.loads(line)
+                    if start["type"] == run_activity.RECORD_TYPE:
+                        self.wfile.write(str(self.server.update_activity(start["run"], start["event"])).encode())
+                        return
                     self.server.log.append_line(line)
         if start:
             self.server.log.append_record("host-exit", store_id=start["store_id"], host=start["host"])

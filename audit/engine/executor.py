@@ -51,6 +51,7 @@ class Executor:
     """Thread-safe: the host calls it from one thread for each workflow or dispatch."""
 
     def __init__(self, settings: Settings, store: StoreClient) -> None:
+        self._settings = settings
         self._variant = settings.variant
         self._guarantee = settings.guarantee
         self._quiet_window_s = settings.quiet_window_s
@@ -90,8 +91,8 @@ class Executor:
     def send_due_cell_duplicate(self) -> None:
         if not is_in_cell():
             if self._store.call_operation("list_final_steps", count=1):
-                run_activity.record_load_end()
-        elif run_activity.measure_silence_after_load() >= LATE_DUPLICATE_SILENCE * self._quiet_window_s:
+                run_activity.record_load_end(self._settings)
+        elif run_activity.measure_silence_after_load(self._settings) >= LATE_DUPLICATE_SILENCE * self._quiet_window_s:
             self.send_due_duplicate()
 
     def repeat_completed_step(self, workflow: JsonObject) -> None:
@@ -139,7 +140,7 @@ class Executor:
         if not all(map(self._gateway.deliver_effect, effects)):
             return False
         if self._variant is Variant.LATE_CELL_DUPLICATE:
-            run_activity.record_effect()
+            run_activity.record_effect(self._settings)
         if effects and (index + 1) % RESEND_INTERVAL == 0:
             if self._variant is Variant.ALTERED_PAYLOAD:
                 effects[0]["payload"] = step["payload"][:-1] + "?"

@@ -1,20 +1,31 @@
-"""Tells a cell when its run is silent, through the /tmp that the run's deployments on one agent share."""
+"""Tells a cell when its run is silent, through the recorder, since the run's deployments share nothing else."""
 
-import time
+import json
+import os
+import socket
 from pathlib import Path
 
-LAST_EFFECT_PATH = Path("/tmp/audit-last-effect")
-LOAD_END_PATH = Path("/tmp/audit-load-end")
+from .settings import Settings
+
+RECORD_TYPE = "run-activity"
 
 
-def record_effect() -> None:
-    LAST_EFFECT_PATH.touch()
+def record_effect(settings: Settings) -> None:
+    _exchange_activity(settings, "effect")
 
 
-def record_load_end() -> None:
-    LOAD_END_PATH.touch()
+def record_load_end(settings: Settings) -> None:
+    _exchange_activity(settings, "load-end")
 
 
-def measure_silence_after_load() -> float:
-    """Returns the seconds since the last effect, or 0 before the load has ended."""
-    return time.time() - LAST_EFFECT_PATH.stat().st_mtime if LOAD_END_PATH.exists() else 0.0
+def measure_silence_after_load(settings: Settings) -> float:
+    """Returns the seconds since the last effect on this agent, or 0 before the load has ended."""
+    return _exchange_activity(settings, None)
+
+
+def _exchange_activity(settings: Settings, event: str | None) -> float:
+    run_directory = str(Path(os.environ["EFFECTCERT_DATA_DIRECTORY"]).parent)
+    with socket.socket(socket.AF_UNIX) as recorder, recorder.makefile() as reader:
+        recorder.connect(settings.recorder_socket)
+        recorder.sendall(json.dumps({"type": RECORD_TYPE, "run": run_directory, "event": event}).encode() + b"\n")
+        return float(reader.read())

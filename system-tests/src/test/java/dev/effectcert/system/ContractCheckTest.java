@@ -164,21 +164,6 @@ class ContractCheckTest {
                 .contains("ok       links");
     }
 
-    @Test
-    void shouldNameAHostThatBypassesTheProxy() throws Exception {
-        copyPythonExample();
-        Files.writeString(directory.resolve("engine.yaml"), """
-                name: bypass
-                guarantee: exactly-once
-                timings: {takeoverTimeout: 2s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 3s}
-                host: {command: [bash, -c, "exec 9<>/dev/tcp/127.0.0.1/$(cat $EFFECTCERT_DATA_DIRECTORY/../*store/port); exec python3 engine.py host"]}
-                services:
-                  - {name: store, command: [bash, -c, "printenv EFFECTCERT_PORT >$EFFECTCERT_DATA_DIRECTORY/port; exec python3 engine.py store"], claimLink: true}
-                """);
-
-        assertThat(runFailingCheck("engine.yaml")).contains("FAILED   links", "host 0 bypasses the link proxy");
-    }
-
     void shouldFindAnUnlistedFileUnlessUnconfined() throws Exception {
         Files.writeString(directory.resolve("unlisted.txt"), "unlisted content");
         writeManifest("cat unlisted.txt");

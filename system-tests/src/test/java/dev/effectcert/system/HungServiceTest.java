@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +29,7 @@ class HungServiceTest {
                 def route_after_hang(path, body):
                     # A request during the window would end the engine's idleness, which this defect needs.
                     if "/workflows/" in path and os.path.exists(TRIGGER_FILE) and time.time() < os.path.getmtime(TRIGGER_FILE) + 4:
-                        open(TRIGGER_FILE + "-probed", "w").close()
+                        write_marker("probed")
                     with hang_lock: pass
                     return route_request(path, body)
                 serve_original(route_after_hang)
@@ -46,7 +50,7 @@ class HungServiceTest {
                         with hang_lock: time.sleep(HANG_SECONDS)
                     else:
                         subprocess.run(f"kill -STOP {os.getpid()}; sleep {HANG_SECONDS}; kill -CONT {os.getpid()}", shell=True)
-                    open(TRIGGER_FILE + "-resumed", "w").close()
+                    write_marker("resumed")
 
             if os.environ["EFFECTCERT_HOST_COUNT"] == "3": start_thread(run_defect)
             if sys.argv[1] == "broker": serve_json(lambda path, body: (200, {}))
@@ -77,6 +81,7 @@ class HungServiceTest {
                                 "if __name__",
                                 "TRIGGER_FILE, HUNG_SERVICE, HANG_SECONDS = '%s', '%s', %d\n"
                                                 .formatted(triggerFile, hungService, hangSeconds)
+                                        + EngineMarkers.PYTHON_FUNCTION
                                         + DEFECT));
 
         Files.writeString(directory.resolve("profile.yaml"), TestProfiles.readShortLoad());
@@ -85,9 +90,26 @@ class HungServiceTest {
                 directory, "run --engine build/engine.yaml --profile profile.yaml --seed 1 --output out")) {
             run.awaitStage("quiet");
             Files.createFile(triggerFile);
-            run.assertExitCode(1);
+            Thread relay = Thread.startVirtualThread(() -> relayMarkers(triggerFile));
+            try {
+                run.assertExitCode(1);
+            } finally {
+                relay.interrupt();
+            }
         }
 
         assertThat(directory.resolve("out/verdict.json")).content().contains("repeated-effect");
+    }
+
+    /** Shows each process the markers of all others, until it is interrupted. */
+    private void relayMarkers(Path triggerFile) {
+        while (!Thread.currentThread().isInterrupted()) {
+            for (String name : List.of("probed", "resumed")) {
+                if (EngineMarkers.hasMarker(directory.resolve("out/lab"), name)) {
+                    Uncheck.get(Path.of(triggerFile + "-" + name).toFile()::createNewFile);
+                }
+            }
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
     }
 }

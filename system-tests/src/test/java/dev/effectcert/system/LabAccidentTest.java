@@ -17,9 +17,11 @@ import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -42,21 +44,22 @@ class LabAccidentTest {
     @Test
     void shouldStartHostsAgainAfterAPartitionBetweenAgents() throws Exception {
         // The host exits if it cannot query its store, and leaves a marker once it has used up its attempts.
-        Path marker = directory.resolve("exhausted");
+        AtomicBoolean isExhausted = new AtomicBoolean();
         Path manifest = copyExample("""
                     try:
                         post_json(f"http://127.0.0.1:{os.environ[STORE_LINK]}/find_expired_workflows", {}, {}, 1)
                     except OSError:
                         if os.environ["EFFECTCERT_INCARNATION"] == "3":
-                            open("%s", "w").close()
+                            write_marker("exhausted")
                         raise
-                """.formatted(marker));
+                """);
         TunnelPartition partition = new TunnelPartition();
         try (DaemonLab lab = new DaemonLab(directory, NO_SANDBOX)) {
             RunRegistration run = lab.relayFirstAgent(lab.createRegistration("run-1", manifest, PROFILE), partition);
 
             RunResult result = executeRun(lab, run, manifest, progress -> {
-                if (Files.exists(marker)) {
+                if (!isExhausted.get() && EngineMarkers.hasMarker(directory, "exhausted")) {
+                    isExhausted.set(true);
                     partition.healPartition();
                 }
                 if (progress.stage().equals("controls")) {
@@ -64,7 +67,7 @@ class LabAccidentTest {
                 }
             });
 
-            assertThat(marker).exists();
+            assertThat(isExhausted).isTrue();
             assertThat(result.abortCause()).isNull();
             assertThat(result.verdict().summary()).contains("cancelled");
             assertThat(result.verdict().counts().effects()).isPositive();
@@ -86,9 +89,17 @@ class LabAccidentTest {
 
     @Test
     void shouldNotBlameTheEngineIfItsBuildVanishesBeforeAStart() throws Exception {
-        Path manifest = copyExample("    os.remove('engine.py')\n    sys.exit(9)\n");
+        Path manifest = copyExample("""
+                    write_marker("started")
+                    while os.path.exists("engine.py"): time.sleep(0.05)
+                    sys.exit(9)
+                """);
         try (DaemonLab lab = new DaemonLab(directory, NO_SANDBOX)) {
-            RunResult result = executeRun(lab, lab.createRegistration("run-1", manifest, PROFILE), manifest, _ -> {});
+            RunResult result = executeRun(lab, lab.createRegistration("run-1", manifest, PROFILE), manifest, _ -> {
+                if (EngineMarkers.hasMarker(directory, "started")) {
+                    Uncheck.get(() -> Files.deleteIfExists(manifest.resolveSibling("engine.py")));
+                }
+            });
 
             assertThat(result.verdict().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
             assertThat(result.abortCause()).contains("\"engine.py\" is missing");
@@ -165,7 +176,8 @@ class LabAccidentTest {
         String header = "def run_host() -> None:\n";
         String source = Files.readString(example.resolve("engine.py"));
         assertThat(source).contains(header);
-        Files.writeString(build.resolve("engine.py"), source.replace(header, header + prologue));
+        Files.writeString(
+                build.resolve("engine.py"), source.replace(header, EngineMarkers.PYTHON_FUNCTION + header + prologue));
         return Files.copy(example.resolve("engine.yaml"), build.resolve("engine.yaml"));
     }
 }

@@ -64,22 +64,12 @@ class ReplicatedServiceTest {
     }
 
     @Test
-    void shouldFailTheCheckOfHostsThatBypassTheLinksOrUseAnUndeclaredOne() throws Exception {
-        // The sandbox gives the processes a /tmp of their own.
-        replaceText("def run_member():", """
-                def run_member():
-                    listener = socket.socket(socket.AF_UNIX)
-                    listener.bind(f"/tmp/mesh-{OWN_IP}-{os.getpid()}")
-                    listener.listen()""");
+    void shouldFailTheCheckOfHostsThatUseAnUndeclaredLink() throws Exception {
         replaceText("def run_host():", """
                 def run_host():
-                    import glob
-                    direct = socket.socket(socket.AF_UNIX)
-                    direct.connect(glob.glob("/tmp/mesh-*")[0])
                     socket.socket().connect_ex((OWN_IP[:-1] + ("2" if OWN_IP.endswith("1") else "1"), 7000))""");
 
         assertThat(runCommand(directory, "check build --no-timings", 1).readStdout())
-                .containsPattern("FAILED +links\\s+host \\d bypasses the link proxy.*Unix socket of service mesh-\\d")
                 .containsPattern("FAILED +topology\\s+host-\\d connected to port 7000 of host-\\d.*peer-links");
     }
 

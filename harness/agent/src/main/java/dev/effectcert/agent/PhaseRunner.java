@@ -13,7 +13,6 @@ import dev.effectcert.experiment.fault.Breakpoints;
 import dev.effectcert.experiment.fault.FaultInjector;
 import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.race.Races;
-import dev.effectcert.experiment.run.BypassMonitor;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
@@ -46,8 +45,6 @@ final class PhaseRunner {
 
     private final LoadRunner load;
     private final ClosingRunner closing;
-    private final BypassMonitor bypassMonitor;
-    private volatile Optional<String> proxyBypass = Optional.empty();
     private final Experiments experiments;
 
     PhaseRunner(
@@ -62,7 +59,6 @@ final class PhaseRunner {
         this.deployment = deployment;
         this.proxy = proxy;
         this.faultLog = faultLog;
-        bypassMonitor = new BypassMonitor(deployment, proxy);
         Recorder recorder = context.gateway().getRecorder();
         progress = new ProgressMonitor(
                 recorder::getTimeNs,
@@ -107,8 +103,7 @@ final class PhaseRunner {
             case SERVICE_RESTARTS -> throw new IllegalArgumentException("phase " + phase + " is not in Phase.SEQUENCE");
             case LOAD -> {
                 experiments.yieldToLoad();
-                runUnlessAbandoned(phase, () -> load.runLoad().or(this::findProxyBypass));
-                bypassMonitor.stopMonitoring();
+                runUnlessAbandoned(phase, load::runLoad);
             }
             case HEALING -> {
                 closing.stopRunner();
@@ -167,19 +162,10 @@ final class PhaseRunner {
             return;
         }
         progress.startPhase();
-        progress.findAbandonCause()
-                .or(this::findProxyBypass)
-                .or(work)
-                .ifPresent(cause -> context.recordEvent(new PhaseAbandoned(phase, cause)));
-    }
-
-    private Optional<String> findProxyBypass() {
-        proxyBypass = proxyBypass.or(bypassMonitor::findBypass);
-        return proxyBypass;
+        progress.findAbandonCause().or(work).ifPresent(cause -> context.recordEvent(new PhaseAbandoned(phase, cause)));
     }
 
     private void runControls() {
-        bypassMonitor.startMonitoring(context.tasks());
         Waits.awaitResult(context.gateway().startCanaries());
         CompletableFuture<?> controlRaces = context.tasks().forkTask(this::runControlRaces);
         progress.startPhase();

@@ -121,9 +121,8 @@ final class RunSession implements AutoCloseable {
                         credentials,
                         sandbox.getTrafficLimits()),
                 hooks);
-        gateway.listenInNetwork(sandbox.getNetwork());
         directory.getPrograms().setListener(gateway.getRecorder()::recordEvent);
-        Vertx vertx = VertxRuntime.createVertx(HOST_EVENT_LOOP_COUNT, sandbox.getNetwork());
+        Vertx vertx = VertxRuntime.createVertxForAliases(HOST_EVENT_LOOP_COUNT);
         context = new RunContext(share, plan, gateway, tasks, vertx, createStartPolicy(plan));
         deployment = context.createMainDeployment(directory, sandbox);
         proxy = context.openProxy(deployment, tunnelClient, assignment.outageTimeout());

@@ -1,5 +1,6 @@
 package dev.effectcert.cli;
 
+import dev.effectcert.cli.local.SharedNetwork;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.experiment.check.ContractCheck;
 import dev.effectcert.experiment.check.PartResult;
@@ -76,6 +77,7 @@ final class CheckCommand implements Callable<Integer> {
                     hasSandbox ? copyBuild(manifestFile, manifest, root) : manifestFile,
                     directory,
                     isolation,
+                    hasSandbox ? null : SharedNetwork.selectFallback(manifest, false),
                     !skipsTimings,
                     CheckCommand::printResult);
             hasFailed = result.hasFailed();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param laneCount the number of independent writers in each gateway; each has one stream on every shard
  * @param replay the only experiment of a run that has one cell and no main deployment
  * @param cellAgentCount how many of the agents, the last ones, hold only cells; null for none
+ * @param sharedNetworkCause why the hosts and services share the machine's network and files; null if each has namespaces
  */
 public record RunDescription(
         String runId,
@@ -33,7 +34,8 @@ public record RunDescription(
         int laneCount,
         int shardCount,
         @Nullable Experiment replay,
-        @Nullable Integer cellAgentCount) {
+        @Nullable Integer cellAgentCount,
+        @Nullable String sharedNetworkCause) {
 
     /** Describes a whole run, in which every agent has hosts of the main deployment. */
     public RunDescription(
@@ -57,6 +59,7 @@ public record RunDescription(
                 laneCount,
                 shardCount,
                 null,
+                null,
                 null);
     }
 
@@ -72,7 +75,8 @@ public record RunDescription(
                 laneCount,
                 shardCount,
                 experiment,
-                cellAgentCount);
+                cellAgentCount,
+                sharedNetworkCause);
     }
 
     public RunDescription withCellAgents(int count) {
@@ -87,7 +91,24 @@ public record RunDescription(
                 laneCount,
                 shardCount,
                 replay,
-                count > 0 ? count : null);
+                count > 0 ? count : null,
+                sharedNetworkCause);
+    }
+
+    public RunDescription withSharedNetwork(@Nullable String cause) {
+        return new RunDescription(
+                runId,
+                harnessVersion,
+                buildDigest,
+                seed,
+                manifest,
+                profile,
+                agentCount,
+                laneCount,
+                shardCount,
+                replay,
+                cellAgentCount,
+                cause);
     }
 
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */

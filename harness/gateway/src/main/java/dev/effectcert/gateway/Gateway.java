@@ -3,7 +3,6 @@ package dev.effectcert.gateway;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,9 +21,6 @@ public interface Gateway extends DeploymentGateway {
     void setEventListener(Consumer<Event> listener);
 
     GatewayCounters getCounters();
-
-    /** Serves the same URL in the engine's {@code network} too. Call it before any other socket is bound there. */
-    void listenInNetwork(Network network);
 
     /** Returns the cause in the first {@code HarnessFailed} record. */
     Optional<String> findHarnessFailure();

@@ -16,7 +16,6 @@ import dev.effectcert.witness.writer.EvidenceWriter;
 import io.vertx.core.Context;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -112,13 +111,6 @@ public final class HttpGateway implements Gateway {
     @Override
     public String getUrl() {
         return url;
-    }
-
-    @Override
-    public void listenInNetwork(Network network) {
-        if (!network.equals(Network.MACHINE)) {
-            var _ = openListener(network, URI.create(url).getPort());
-        }
     }
 
     @Override

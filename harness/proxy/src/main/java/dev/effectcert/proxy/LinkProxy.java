@@ -71,8 +71,8 @@ public final class LinkProxy implements AutoCloseable {
         this.routes = routes;
         runSockets = new CopyOnWriteArrayList<>();
         connections = budget.openAccount(settings.hostCount(), this::evictRun);
-        sockets = new LoopbackSockets(routes.getNetwork(), connections);
-        controlSockets = new LoopbackSockets(Network.MACHINE, connections);
+        sockets = new LoopbackSockets(connections);
+        controlSockets = new LoopbackSockets(connections);
         runSockets.add(sockets);
         tunnels = new Tunnels(settings, runId, tunnelClient, recorder);
         this.recorder = recorder;
@@ -95,8 +95,8 @@ public final class LinkProxy implements AutoCloseable {
         connections = parent.connections;
         runSockets = parent.runSockets;
         this.routes = routes;
-        sockets = new LoopbackSockets(routes.getNetwork(), connections);
-        controlSockets = new LoopbackSockets(Network.MACHINE, connections);
+        sockets = new LoopbackSockets(connections);
+        controlSockets = new LoopbackSockets(connections);
         runSockets.add(sockets);
         tunnels = parent.tunnels;
         this.recorder = recorder;
@@ -175,11 +175,6 @@ public final class LinkProxy implements AutoCloseable {
                 portVariable,
                 channel -> controlSockets.connectServer(eventLoop, port, links.addConnection(channel, kind, target)));
         return links;
-    }
-
-    /** Returns whether {@code port} has been the local port of one of this proxy's connections to a service or a host. */
-    public boolean hasUsedClientPort(int port) {
-        return sockets.hasUsedClientPort(port);
     }
 
     public HostLinks getLinks(int host) {

@@ -20,16 +20,12 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the loopback sockets of one proxy, and closes them together. Thread-safe. */
 final class LoopbackSockets implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
-    private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
-    private final Network network;
     private final ConnectionBudget.Account connections;
 
     /** A server in {@code network}. It sees {@code client} as the address of its client, unless that is null. */
@@ -38,9 +34,8 @@ final class LoopbackSockets implements AutoCloseable {
             InetSocketAddress server,
             @Nullable InetAddress client) {}
 
-    LoopbackSockets(Network network, ConnectionBudget.Account connections) {
+    LoopbackSockets(ConnectionBudget.Account connections) {
         this.connections = connections;
-        this.network = network;
     }
 
     /** Blocks until every socket is closed. */
@@ -55,7 +50,7 @@ final class LoopbackSockets implements AutoCloseable {
 
     /** Listens on a free port and returns it. An accepted channel is not read until {@code acceptor} says so. */
     int openListener(EventLoop eventLoop, Consumer<SocketChannel> acceptor) {
-        return openListener(network, 0, eventLoop, acceptor);
+        return openListener(Network.MACHINE, 0, eventLoop, acceptor);
     }
 
     /** Listens on {@code port} of {@code listenerNetwork}, or on a free one for 0. */
@@ -94,11 +89,7 @@ final class LoopbackSockets implements AutoCloseable {
     }
 
     Destination locatePort(int port) {
-        return new Destination(network, new InetSocketAddress(NetUtil.LOCALHOST4, port), null);
-    }
-
-    boolean hasUsedClientPort(int port) {
-        return clientPorts.contains(port);
+        return new Destination(Network.MACHINE, new InetSocketAddress(NetUtil.LOCALHOST4, port), null);
     }
 
     private void countConnection(Channel channel) {
@@ -121,10 +112,6 @@ final class LoopbackSockets implements AutoCloseable {
         var _ = connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
                 SocketChannel channel = (SocketChannel) connecting.channel();
-                // A channel that has been closed meanwhile has no address.
-                if (channel.localAddress() != null) {
-                    clientPorts.add(channel.localAddress().getPort());
-                }
                 connection.attachServer(new ChannelSocket(channel));
             } else {
                 connection.refuseClient();

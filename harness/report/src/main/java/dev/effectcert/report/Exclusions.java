@@ -87,6 +87,11 @@ final class Exclusions {
                             ? "Clock skew above recoveryDeadline."
                             : "Clock skew above the declared clockSkewTolerance.");
         }
+        if (run.sharedNetworkCause() != null) {
+            exclusions.add(
+                    "Traffic that bypassed the link proxy: the hosts and services shared the machine's network and files (%s)."
+                            .formatted(run.sharedNetworkCause()));
+        }
         if (manifest.services().isEmpty()) {
             exclusions.add("Faults of a store or of the links to it: the manifest declares no service.");
         }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An IP address that stands for 127.0.0.1 of one {@link Network}, for the clients of
- * {@link VertxRuntime#createVertx(int, Network)}. Vert.x passes nothing else from a request to its transport. Thread-safe.
+ * {@link VertxRuntime#createVertxForAliases}. Vert.x passes nothing else from a request to its transport. Thread-safe.
  */
 public final class NetworkAlias implements AutoCloseable {
     private static final Map<String, Network> NETWORKS_BY_ALIAS = new ConcurrentHashMap<>();

@@ -9,16 +9,10 @@ import io.vertx.core.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 
-/** Vert.x's epoll transport, with the outgoing TCP connections in a given {@link Network}, or in that of a {@link NetworkAlias}. */
+/** Vert.x's epoll transport, with the outgoing TCP connections to a {@link NetworkAlias} in its network. */
 final class NetworkTransport extends EpollTransport implements Transport {
     /** Vert.x does not tell the channel factory the address, but converts that just before it calls the factory. */
     private static final ThreadLocal<Network> NETWORK_OF_ADDRESS = new ThreadLocal<>();
-
-    private final Network network;
-
-    NetworkTransport(Network network) {
-        this.network = network;
-    }
 
     @Override
     public ChannelFactory<? extends Channel> channelFactory(boolean domainSocket) {
@@ -28,7 +22,7 @@ final class NetworkTransport extends EpollTransport implements Transport {
     @Override
     public java.net.SocketAddress convert(SocketAddress address) {
         Network aliasedNetwork = NetworkAlias.findNetwork(address);
-        NETWORK_OF_ADDRESS.set(Objects.requireNonNullElse(aliasedNetwork, network));
+        NETWORK_OF_ADDRESS.set(Objects.requireNonNullElse(aliasedNetwork, Network.MACHINE));
         return aliasedNetwork == null
                 ? super.convert(address)
                 : new InetSocketAddress(NetUtil.LOCALHOST4, address.port());
@@ -50,7 +44,7 @@ final class NetworkTransport extends EpollTransport implements Transport {
     }
 
     private Channel openChannel() {
-        Network selectedNetwork = Objects.requireNonNullElse(NETWORK_OF_ADDRESS.get(), network);
+        Network selectedNetwork = Objects.requireNonNullElse(NETWORK_OF_ADDRESS.get(), Network.MACHINE);
         NETWORK_OF_ADDRESS.remove();
         return selectedNetwork.openEpollChannel();
     }

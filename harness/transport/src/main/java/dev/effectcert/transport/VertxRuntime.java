@@ -24,11 +24,11 @@ public final class VertxRuntime {
         return Vertx.vertx(createOptions(maxEventLoopCount));
     }
 
-    /** Like {@link #createVertx(int)}, but the instance's clients connect within {@code network}. */
-    public static Vertx createVertx(int maxEventLoopCount, Network network) {
+    /** Like {@link #createVertx(int)}, but the instance's clients can connect to a {@link NetworkAlias}. */
+    public static Vertx createVertxForAliases(int maxEventLoopCount) {
         return Vertx.builder()
                 .with(createOptions(maxEventLoopCount))
-                .withTransport(new NetworkTransport(network))
+                .withTransport(new NetworkTransport())
                 .build();
     }
 

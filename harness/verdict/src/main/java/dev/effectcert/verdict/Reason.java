@@ -189,7 +189,7 @@ public enum Reason {
             "Lengthen the engine's lease and ack timeout, and declare them in timings."),
     RUN_ABANDONED(
             UNOBSERVABLE,
-            "The run was cut short, because the engine had stopped making progress or bypassed the proxy.",
+            "The run was cut short, because the engine had stopped making progress.",
             "Correct the cause that the finding names; the hosts' output is in logs/."),
     TOO_FEW_RACES(
             UNOBSERVABLE,

@@ -59,11 +59,6 @@ public record Manifest(
         return assignment == AssignmentKind.SERVER;
     }
 
-    /** Returns whether each host and each member of a service runs in a network namespace of its own. */
-    public boolean needsNodeNamespaces() {
-        return hasServerAssignment() || services.stream().anyMatch(ServiceSpec::hasMemberAddresses);
-    }
-
     /** Returns whether one process of the services can fail while another keeps running. */
     public boolean hasSeveralMembers() {
         return services.stream().mapToInt(ServiceSpec::countMembers).sum() > 1;

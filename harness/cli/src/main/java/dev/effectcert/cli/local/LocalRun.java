@@ -79,7 +79,9 @@ public final class LocalRun {
                         size.laneCount(),
                         size.shardCount())
                 .withReplay(replay)
-                .withCellAgents(size.agentCount() - Math.max(1, plan.getGroups().size()));
+                .withCellAgents(size.agentCount() - Math.max(1, plan.getGroups().size()))
+                .withSharedNetwork(
+                        SharedNetwork.selectFallback(plan.getManifest(), replay == null && plan.isCertifying()));
         if (replay == null) {
             Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
             Preflight.checkClockLibrary(

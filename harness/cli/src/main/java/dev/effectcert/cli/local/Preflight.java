@@ -27,7 +27,8 @@ final class Preflight {
     // Three replicas, the bundle, and the engine's own record.
     private static final long DISK_BYTES_PER_STEP = 1_000;
     private static final long BASE_FILE_DESCRIPTORS = 512;
-    private static final long FILE_DESCRIPTORS_PER_HOST = 32;
+    // 32 for connections and pipes, and 8 for the listeners and spare sockets in its network namespace.
+    private static final long FILE_DESCRIPTORS_PER_HOST = 40;
 
     record Resources(long memoryBytes, long diskBytes, long fileDescriptors) {}
 

@@ -7,7 +7,7 @@ public sealed interface RunEvent extends Event {
 
     record PhaseStarted(Phase phase) implements RunEvent {}
 
-    /** The agent left out the rest of {@code phase}, because the engine had stopped making progress or bypassed the proxy. */
+    /** The agent left out the rest of {@code phase}, because the engine had stopped making progress or, before version 0.5.0, bypassed the proxy. */
     record PhaseAbandoned(Phase phase, String cause) implements RunEvent {}
 
     /** The agent has given up on a host or service, whose last round of starts took the {@code durationNs} before this record. */

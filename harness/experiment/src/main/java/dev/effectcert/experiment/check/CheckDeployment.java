@@ -50,10 +50,12 @@ final class CheckDeployment implements AutoCloseable {
             Path buildDirectory,
             RunDirectory directory,
             Sandbox sandbox,
+            @Nullable String sharedNetworkCause,
             CheckHooks hooks,
             EventLog log) {
-        vertx = VertxRuntime.createVertx(1, sandbox.getNetwork());
-        RunDescription run = new RunDescription("check", "", "", 0, manifest, Profiles.load(Profiles.QUICK), 1, 1, 1);
+        vertx = VertxRuntime.createVertxForAliases(1);
+        RunDescription run = new RunDescription("check", "", "", 0, manifest, Profiles.load(Profiles.QUICK), 1, 1, 1)
+                .withSharedNetwork(sharedNetworkCause);
         Plan plan = run.createPlan();
         RunShare share = new RunShare(
                 run, 0, buildDirectory, new StepTokens(StepTokens.generateKey()), List.of(Address.ofLoopback(0)));
@@ -61,7 +63,6 @@ final class CheckDeployment implements AutoCloseable {
                 new GatewayConfig(run, plan, 0, share.stepTokens(), List.of(List.of()), credentials),
                 hooks,
                 (eventLoop, _) -> log.openWriter(eventLoop));
-        gateway.listenInNetwork(sandbox.getNetwork());
         context = new RunContext(
                 share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx, StartPolicy.SINGLE_ROUND);
         deployment = context.createMainDeployment(directory, sandbox, HOSTS.size());
@@ -93,12 +94,6 @@ final class CheckDeployment implements AutoCloseable {
     /** It stays empty unless the processes have network namespaces of their own. */
     LinkLog getLinkLog() {
         return linkLog;
-    }
-
-    void checkLinks() {
-        deployment.findProxyBypass().ifPresent(description -> {
-            throw new ContractViolationException(description);
-        });
     }
 
     void startHosts() {

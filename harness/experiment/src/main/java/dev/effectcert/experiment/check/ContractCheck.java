@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Tries each part of the engine contract once, on two hosts. It certifies nothing. The calling thread owns it. */
 public final class ContractCheck {
@@ -47,12 +48,14 @@ public final class ContractCheck {
     /**
      * Passes the result of each part to {@code listener}.
      *
+     * @param sharedNetworkCause why the nodes get no namespaces, or null if they do
      * @throws dev.effectcert.protocol.InvalidInputException if {@code manifestFile} is missing or invalid
      */
     public static Result checkEngine(
             Path manifestFile,
             RunDirectory directory,
             Isolation isolation,
+            @Nullable String sharedNetworkCause,
             boolean measuresTimings,
             Consumer<PartResult> listener) {
         Manifest manifest = Manifests.load(manifestFile);
@@ -62,8 +65,8 @@ public final class ContractCheck {
         CheckHooks hooks = new CheckHooks();
         try (Sandbox sandbox =
                         directory.openSandbox(isolation, buildDirectory, manifest, CheckDeployment.HOSTS.size());
-                CheckDeployment deployment =
-                        new CheckDeployment(manifest, buildDirectory, directory, sandbox, hooks, log)) {
+                CheckDeployment deployment = new CheckDeployment(
+                        manifest, buildDirectory, directory, sandbox, sharedNetworkCause, hooks, log)) {
             listener.accept(new PartResult("manifest", State.OK, ""));
             ContractCheck check = new ContractCheck(log, hooks, deployment, listener);
             check.runParts();
@@ -86,10 +89,7 @@ public final class ContractCheck {
         runPart("effects", "start", workflows::checkEffects);
         runPart("effect-ids", "effects", workflows::checkEffectIds);
         runPart("status", "effects", workflows::checkStatus);
-        runPart("links", "status", () -> {
-            deployment.checkLinks();
-            checkPlainTraffic();
-        });
+        runPart("links", "status", this::checkPlainTraffic);
         runPart("idempotent-start", "status", workflows::checkIdempotentStart);
         runPart("retry", "status", steps::checkRetry);
         runPart("awaits-dispatch", "status", dispatches::checkAwaitsDispatch);
@@ -111,7 +111,7 @@ public final class ContractCheck {
         runPart("host-restart", "status", () -> workflows.checkRestart(deployment::restartHosts));
         runPart("execution-id", "gate", () -> steps.checkExecutionId(deployment::restartHosts));
         runPart("service-restart", "host-restart", () -> workflows.checkRestart(deployment::restartServices));
-        if (plan.getManifest().needsNodeNamespaces()) {
+        if (deployment.getContext().share().run().sharedNetworkCause() == null) {
             LinkLog links = deployment.getLinkLog();
             runPart("topology", "health", links::requirePermittedLinks, links::describeLinks);
         }

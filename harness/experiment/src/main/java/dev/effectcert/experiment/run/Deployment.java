@@ -13,9 +13,8 @@ import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.IsolatedNode;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.engine.Supervisor;
-import dev.effectcert.supervisor.sandbox.network.NamespaceSpec;
+import dev.effectcert.supervisor.namespace.NamespaceSpec;
 import dev.effectcert.supervisor.task.Waits;
-import dev.effectcert.transport.Network;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -89,11 +88,6 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         });
     }
 
-    /** Returns whether each process has a network namespace of its own, so that no TCP connection can bypass the proxy. */
-    public boolean hasNodeNamespaces() {
-        return true;
-    }
-
     /** Returns every member of every service, in start order. */
     public List<Service> getServices() {
         return List.copyOf(services);
@@ -125,13 +119,6 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
                 .findFirst();
     }
 
-    /** Describes an open connection from a host to a service that does not pass through the proxy, if there is one. */
-    public Optional<String> findProxyBypass() {
-        return hasNodeNamespaces()
-                ? UnixBypasses.findBypassAcrossNamespaces(getHosts(), services)
-                : ProxyBypasses.findBypass(getHosts(), services);
-    }
-
     public int countReadyHosts() {
         return (int) hosts.values().stream().filter(Host::isReady).count();
     }
@@ -146,11 +133,6 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
             case LinkTarget.Host(int index) -> Optional.ofNullable(hosts.get(index));
         };
         return process.isPresent() ? new Route.Local(process.get().getPort()) : remoteRoutes.findRoute(target);
-    }
-
-    @Override
-    public Network getNetwork() {
-        return launcher.getNetwork();
     }
 
     @Override
@@ -195,16 +177,12 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
 
     /** Returns null if the processes share one network. */
     private @Nullable IsolatedNode isolateNode(NodeId node) {
-        if (!hasNodeNamespaces()) {
+        if (context.sharesNetwork()) {
             return null;
         }
         List<Integer> ports = topology.listPorts(node);
         NamespaceSpec spec = new NamespaceSpec(
-                topology.getAddress(node),
-                Topology.RANGE_PREFIX_LENGTH,
-                topology.getProxyPort(),
-                ports,
-                node.namesHost());
+                topology.getAddress(node), Topology.RANGE_PREFIX_LENGTH, topology.getProxyPort(), ports);
         List<InetSocketAddress> addresses = ports.stream()
                 .map(port -> new InetSocketAddress(InetAddress.ofLiteral(topology.getListenAddress(node, port)), port))
                 .toList();

@@ -10,11 +10,13 @@ import java.time.Duration;
  * What the processes of one {@link Deployment} need.
  *
  * @param namePrefix begins the name of each process, and so those of its log and its directories
+ * @param sharesNetwork whether the processes run in the machine's network and file system, for lack of namespaces
  * @param requestTimeout that of each request to a host
  */
 public record DeploymentContext(
         String namePrefix,
         Manifest manifest,
+        boolean sharesNetwork,
         Duration requestTimeout,
         Duration stallThreshold,
         Duration serviceDelayThreshold,

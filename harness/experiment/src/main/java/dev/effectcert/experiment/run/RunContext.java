@@ -67,6 +67,7 @@ public record RunContext(
         return new DeploymentContext(
                 namePrefix,
                 plan.getManifest(),
+                share.run().sharedNetworkCause() != null,
                 plan.getProfile().windows().barrierTimeout(),
                 plan.getStallThreshold(),
                 plan.getServiceDelayThreshold(),

@@ -46,7 +46,7 @@ class ExperimentSchedulerTest {
             Point.atStep(Point.Kind.EFFECT, 1));
     private static final Profile THOROUGH = Profiles.load(Profiles.THOROUGH);
     private static final RunDescription RUN_WITH_CELL_AGENT =
-            new RunDescription("run", "test", "sha256:0", 1, MANIFEST, THOROUGH, 3, 1, 1, null, 1);
+            new RunDescription("run", "test", "sha256:0", 1, MANIFEST, THOROUGH, 3, 1, 1).withCellAgents(1);
 
     /** Agents with a few cells each, which finish their jobs in a seeded order and send every request twice. */
     private static final class ScriptedRun {
@@ -70,7 +70,9 @@ class ExperimentSchedulerTest {
         }
 
         ScriptedRun(Profile profile, @Nullable Experiment replay, List<Scenario> scenarios) {
-            this(new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 3, 1, 1, replay, null), scenarios);
+            this(
+                    new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 3, 1, 1).withReplay(replay),
+                    scenarios);
         }
 
         ScriptedRun(RunDescription run, List<Scenario> scenarios) {

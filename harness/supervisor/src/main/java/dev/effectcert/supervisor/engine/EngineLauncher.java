@@ -6,13 +6,13 @@ import dev.effectcert.protocol.manifest.Placeholders;
 import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.protocol.secret.SecretPatterns;
 import dev.effectcert.supervisor.clock.ProcessClocks;
+import dev.effectcert.supervisor.namespace.NamespaceSpec;
+import dev.effectcert.supervisor.namespace.NodeNamespace;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
+import dev.effectcert.supervisor.sandbox.NodeDirectories;
 import dev.effectcert.supervisor.sandbox.Sandbox;
-import dev.effectcert.supervisor.sandbox.network.NamespaceSpec;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
 import dev.effectcert.supervisor.task.StartPolicy;
-import dev.effectcert.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -66,16 +66,12 @@ public final class EngineLauncher implements AutoCloseable {
         return startPolicy;
     }
 
-    public Network getNetwork() {
-        return sandbox.getNetwork();
-    }
-
     public int getHostCount() {
         return hostCount;
     }
 
     /**
-     * Creates a network namespace, which is closed with this launcher.
+     * Creates the namespaces of a node, which are closed with this launcher.
      *
      * @param failureHandler is told of each socket that cannot be opened in it
      */
@@ -181,8 +177,6 @@ public final class EngineLauncher implements AutoCloseable {
 
     private ProcessSpec createSpec(EngineCommand command, @Nullable NodeNamespace namespace) throws IOException {
         String name = command.processName();
-        Path dataDirectory = runDirectory.createDataDirectory(name);
-        Path logDirectory = runDirectory.createLogDirectory(name);
         Map<String, String> variables = createVariables(command);
         Map<String, String> environment = sandbox.createBaseEnvironment(command.image());
         command.environment().forEach((key, value) -> environment.put(key, Placeholders.expandText(value, variables)));
@@ -195,7 +189,16 @@ public final class EngineLauncher implements AutoCloseable {
                 .toList();
         ProcessSpec spec = new ProcessSpec(
                 arguments, environment, buildDirectory, runDirectory.getOutputFile(name), MAX_OUTPUT_BYTES);
-        return sandbox.confineProcess(spec, command.image(), List.of(dataDirectory, logDirectory), namespace);
+        return sandbox.confineProcess(
+                spec, command.image(), namespace == null ? null : new Sandbox.Node(namespace, createDirectories(name)));
+    }
+
+    private NodeDirectories createDirectories(String processName) {
+        return new NodeDirectories(
+                runDirectory.createDataDirectory(processName),
+                runDirectory.createLogDirectory(processName),
+                runDirectory.getScratchDirectory(processName),
+                clocks == null ? List.of() : List.of(runDirectory.createClockDirectory()));
     }
 
     private Map<String, String> createVariables(EngineCommand command) {

@@ -76,7 +76,7 @@ public final class HostClient implements AutoCloseable {
         this(vertx, null, port, timeout, redactor);
     }
 
-    /** The host listens in {@code network} or, if that is null, in the network of {@code vertx}. */
+    /** The host listens in {@code network} or, if that is null, in the machine's. */
     public HostClient(
             Vertx vertx, @Nullable Network network, int port, Duration timeout, UnaryOperator<String> redactor) {
         alias = network == null ? null : new NetworkAlias(network);

@@ -2,9 +2,7 @@ package dev.effectcert.supervisor.engine;
 
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.task.Waits;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -67,10 +65,6 @@ public final class Incarnation {
 
     public int getNumber() {
         return number;
-    }
-
-    public List<Path> listProcessDirectories() {
-        return process.listProcessDirectories();
     }
 
     ProcessGroup getProcess() {

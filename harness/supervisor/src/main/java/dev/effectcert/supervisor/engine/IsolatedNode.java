@@ -1,6 +1,6 @@
 package dev.effectcert.supervisor.engine;
 
-import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
+import dev.effectcert.supervisor.namespace.NodeNamespace;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.Uncheck;
 
 /** The data directories and the logs of one run's hosts and services. Thread-safe. */
 public final class RunDirectory implements AutoCloseable {
@@ -100,7 +101,19 @@ public final class RunDirectory implements AutoCloseable {
     }
 
     ProcessClocks openClocks(Path library, boolean shiftsMonotonic) {
-        return new ProcessClocks(library, data, root, shiftsMonotonic);
+        return new ProcessClocks(library, createClockDirectory(), root, shiftsMonotonic);
+    }
+
+    /** It is below the data directories' parent, since a sandbox can write nowhere else. */
+    Path createClockDirectory() {
+        Path directory = createDirectory(data.resolve(".clocks"));
+        return Uncheck.get(
+                () -> Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x")));
+    }
+
+    /** Returns the directory behind the /tmp of {@code processName}, which counts as its data. */
+    Path getScratchDirectory(String processName) {
+        return data.resolve(".scratch").resolve(processName);
     }
 
     Path createDataDirectory(String processName) {

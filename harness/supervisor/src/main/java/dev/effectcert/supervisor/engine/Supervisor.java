@@ -49,7 +49,7 @@ public abstract class Supervisor implements AutoCloseable {
         this(launcher, tasks, startTimeout, dependencies, null);
     }
 
-    /** Without {@code node}, the process shares the launcher's network and gets a free port. */
+    /** Without {@code node}, the process shares the machine's network and gets a free port. */
     protected Supervisor(
             EngineLauncher launcher,
             TaskScope tasks,
@@ -98,7 +98,7 @@ public abstract class Supervisor implements AutoCloseable {
 
     /** Returns the network in which the process listens. */
     public Network getNetwork() {
-        return node == null ? launcher.getNetwork() : node.namespace().getNetwork();
+        return node == null ? Network.MACHINE : node.namespace().getNetwork();
     }
 
     protected List<InetSocketAddress> getAddresses() {

@@ -1,6 +1,6 @@
 package dev.effectcert.supervisor.process;
 
-import dev.effectcert.supervisor.sandbox.network.Libc;
+import dev.effectcert.supervisor.namespace.Libc;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

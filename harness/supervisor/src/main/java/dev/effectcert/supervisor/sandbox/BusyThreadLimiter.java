@@ -1,6 +1,6 @@
 package dev.effectcert.supervisor.sandbox;
 
-import dev.effectcert.supervisor.sandbox.network.Libc;
+import dev.effectcert.supervisor.namespace.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

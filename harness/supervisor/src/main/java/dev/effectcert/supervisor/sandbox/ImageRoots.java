@@ -1,5 +1,6 @@
 package dev.effectcert.supervisor.sandbox;
 
+import dev.effectcert.supervisor.namespace.BindMount;
 import dev.effectcert.supervisor.sandbox.image.Image;
 import dev.effectcert.supervisor.sandbox.image.ImageUnpacker;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,14 +31,17 @@ final class ImageRoots {
     private final Path directory;
     private final Map<String, Image> images = new ConcurrentHashMap<>();
 
+    /** For each image, the path in the sandbox at which it has each shared directory, in the order of their mounts. */
+    private final Map<String, Map<Path, Path>> mountPoints = new ConcurrentHashMap<>();
+
     ImageRoots(SandboxPaths paths) throws IOException {
         this.paths = paths;
         directory = Files.setPosixFilePermissions(
                 Files.createDirectory(paths.scratch().resolve("images")), PosixFilePermissions.fromString("rwxr-xr-x"));
     }
 
-    Namespaces.Mount getMount() {
-        return new Namespaces.Mount(directory, MOUNT_POINT, false);
+    BindMount getMount() {
+        return new BindMount(directory, MOUNT_POINT, false);
     }
 
     /** Call it before any engine process starts, since one could replace a mount point below /tmp with a link. */
@@ -53,11 +58,29 @@ final class ImageRoots {
                 .map(Path::normalize)
                 .filter(Files::exists)
                 .toList();
+        Map<Path, Path> targets = new LinkedHashMap<>();
         for (Path path : sharedPaths) {
-            namespaces.bindPath(path, locateInSandbox(image.createDirectory(path)));
+            Path target = locateInSandbox(image.createDirectory(path));
+            namespaces.bindPath(path, target);
+            targets.put(path, target);
         }
+        mountPoints.put(name, targets);
         namespaces.bindPath(paths.build().normalize(), locateInSandbox(image.createDirectory(BUILD_MOUNT_POINT)));
         images.put(name, image);
+    }
+
+    /** Returns those of a node's {@code mounts} that the image can see, with their targets inside it. */
+    List<BindMount> relocateMounts(String name, List<BindMount> mounts) {
+        Map<Path, Path> targets = Objects.requireNonNull(mountPoints.get(name));
+        return mounts.stream()
+                .flatMap(mount -> targets.entrySet().stream()
+                        .filter(shared -> mount.target().startsWith(shared.getKey()))
+                        .limit(1)
+                        .map(shared -> new BindMount(
+                                mount.source(),
+                                shared.getValue().resolve(shared.getKey().relativize(mount.target())),
+                                mount.writable())))
+                .toList();
     }
 
     Map<String, String> getEnvironment(String name) {

@@ -33,7 +33,8 @@ public final class Isolation {
 
     private static final Pattern THREAD_LIMIT = Pattern.compile("Max processes +\\w+ +(\\d+)");
     private static final String REQUIREMENTS = """
-            Isolation needs bash, coreutils 8.30 or later, and util-linux 2.38 or later (Debian: apt-get install util-linux mount).
+            Isolation needs bash, coreutils 8.30 or later, util-linux 2.38 or later (Debian: apt-get install util-linux mount),
+            and the kernel modules nf_tables and nft_tproxy.
             A root agent needs CAP_SYS_ADMIN, CAP_NET_ADMIN and a world-readable JDK. Any other agent needs unprivileged user namespaces:
             sysctl user.max_user_namespaces above 0 and, where they exist, kernel.unprivileged_userns_clone=1 and
             kernel.apparmor_restrict_unprivileged_userns=0.
@@ -140,14 +141,13 @@ public final class Isolation {
     }
 
     private void runProbe(Path directory) throws IOException {
-        SandboxPaths paths = new SandboxPaths(
-                JAVA_HOME,
-                Files.createDirectory(directory.resolve("data")),
-                Files.createDirectory(directory.resolve("logs")),
-                Files.createDirectory(directory.resolve("scratch")));
+        SandboxPaths paths = SandboxPaths.createTrialPaths(directory);
         try (NamespaceSandbox sandbox = openNamespaces(paths, List.of(), 1)) {
-            sandbox.runTrial(
-                    List.of(JAVA_HOME.resolve("bin/java").toString(), "-version"), directory.resolve("output"));
+            NamespaceProbe.runInNode(
+                    sandbox,
+                    sandbox.getNodeNamespaces(),
+                    paths,
+                    List.of(JAVA_HOME.resolve("bin/java").toString(), "-version"));
         }
     }
 

@@ -2,13 +2,9 @@ package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.protocol.InvalidInputException;
-import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.namespace.BindMount;
+import dev.effectcert.supervisor.namespace.NodeNamespaces;
 import dev.effectcert.supervisor.process.ProcessSpec;
-import dev.effectcert.supervisor.sandbox.Namespaces.Mount;
-import dev.effectcert.supervisor.sandbox.network.NamespaceNetwork;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespaces;
-import dev.effectcert.transport.Network;
 import dev.effectcert.transport.TrafficLimits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,15 +18,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
-/** A sandbox of Linux namespaces, which all processes of the run share. Thread-safe. */
+/** A sandbox of Linux namespaces, which contains those of the run's nodes. Thread-safe. */
 final class NamespaceSandbox implements Sandbox {
     /**
      * Forks the command into the PID namespace and relays its exit code. The shell outlasts SIGTERM, because its exit would
@@ -38,20 +34,17 @@ final class NamespaceSandbox implements Sandbox {
      */
     private static final String FORK_SCRIPT = "trap : TERM; \"$@\"; exit $?";
 
-    private static final int TRIAL_TIMEOUT_SECONDS = 60;
-    private static final int MAX_TRIAL_LOG_BYTES = 4096;
-
     private final ResourceLimits limits;
     private final SandboxPaths paths;
     private final SharedResources resources;
     private final Namespaces namespaces;
-    private final NamespaceNetwork network;
+    private final NodeNamespaces nodeNamespaces;
+    private final List<Path> programPaths;
     private final ImageRoots images;
     private final ResourceMonitor monitor;
     private final FutureTask<Boolean> preparation;
     private final AtomicInteger startingCount = new AtomicInteger();
     private volatile Consumer<RuntimeException> failureHandler = _ -> {};
-    private @Nullable NodeNamespaces nodeNamespaces;
 
     NamespaceSandbox(
             SandboxPaths paths,
@@ -63,36 +56,37 @@ final class NamespaceSandbox implements Sandbox {
         this.limits = limits;
         this.paths = paths;
         this.resources = resources;
-        List<Mount> mounts = new ArrayList<>();
+        programPaths =
+                Stream.concat(readOnlyPaths.stream(), Stream.of(paths.build())).toList();
+        List<BindMount> mounts = new ArrayList<>();
         // These come first, because any other path may lie below them. They are on disk, so that dataMib covers them.
         for (Path target : SandboxPaths.TEMPORARY_DIRECTORIES) {
             Path source = Files.createDirectory(paths.locateTemporaryDirectory(target));
             Files.setPosixFilePermissions(source, PosixFilePermissions.fromString("rwxrwxrwx"));
-            mounts.add(new Mount(source, target, true));
+            mounts.add(new BindMount(source, target, true));
         }
-        readOnlyPaths.forEach(path -> mounts.add(new Mount(path, path, false)));
-        mounts.add(new Mount(paths.build(), paths.build(), false));
+        programPaths.forEach(path -> mounts.add(new BindMount(path, path, false)));
         for (Path directory : List.of(paths.data(), paths.logs())) {
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
-            mounts.add(new Mount(directory, directory, true));
+            mounts.add(new BindMount(directory, directory, true));
         }
         images = new ImageRoots(paths);
         mounts.add(images.getMount());
-        namespaces = new Namespaces(Files.createDirectory(paths.scratch().resolve("root")), mounts);
-        monitor = new ResourceMonitor(limits, paths, new ProcessUsage(namespaces.getProcDirectory()));
+        // Only the root of a user namespace keeps its capabilities when nsenter executes a command.
+        nodeNamespaces = new NodeNamespaces(Namespaces.createBrokerCommand("--map-root-user"));
         try {
-            network = new NamespaceNetwork(
-                    namespaces.createNetworkEntryCommand(), failure -> failureHandler.accept(failure));
+            namespaces = new Namespaces(Files.createDirectory(paths.scratch().resolve("root")), mounts, nodeNamespaces);
         } catch (IOException e) {
-            namespaces.close();
+            nodeNamespaces.close();
             throw e;
         }
+        monitor = new ResourceMonitor(limits, paths, new ProcessUsage(namespaces.getProcDirectory()));
         preparation = new FutureTask<>(() -> {
             // A later failure of the programs that enter the sandbox would look like one of the engine.
             List<String> command = new ArrayList<>(
                     imageNames.isEmpty() ? List.of() : ImageRoots.createChrootCommand(Path.of("/"), "/"));
             command.add("true");
-            runTrial(command, paths.scratch().resolve("trial.log"));
+            NamespaceProbe.runCommand(this, null, paths, command);
             for (String name : imageNames) {
                 images.mountImage(name, namespaces, (long) limits.dataMib() << 20);
             }
@@ -118,34 +112,11 @@ final class NamespaceSandbox implements Sandbox {
         }
     }
 
-    /** Runs {@code command} as an engine's process would be, and throws unless it exits 0. */
-    void runTrial(List<String> command, Path logFile) throws IOException {
-        ProcessSpec spec = new ProcessSpec(command, Map.of(), Path.of("/"), logFile, MAX_TRIAL_LOG_BYTES);
-        try (ProcessGroup trial = ProcessGroup.start(confineProcess(spec, null, List.of()))) {
-            if (trial.onExit()
-                            .completeOnTimeout(-1, TRIAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                            .join()
-                    != 0) {
-                throw new IOException("the sandbox cannot run \"" + String.join(" ", command) + "\": "
-                        + Files.readString(logFile).strip());
-            }
-        }
-    }
-
     @Override
-    public Network getNetwork() {
-        return network;
-    }
-
-    @Override
-    public ProcessSpec confineProcess(
-            ProcessSpec spec, @Nullable String image, List<Path> directories, @Nullable NodeNamespace namespace)
+    public ProcessSpec confineProcess(ProcessSpec spec, @Nullable String image, @Nullable Node node)
             throws IOException {
         if (!namespaces.isAlive()) {
             throw new IOException("the sandbox's init process has exited");
-        }
-        for (Path directory : directories) {
-            namespaces.grantOwnership(directory);
         }
         // A variable of the manifest, such as LD_PRELOAD or PATH, must not act on the programs that enter the sandbox,
         // and the gateway token must not be on a command line. So each assignment is the value of a neutral variable,
@@ -153,7 +124,7 @@ final class NamespaceSandbox implements Sandbox {
         Map<String, String> environment = new TreeMap<>();
         spec.environment()
                 .forEach((name, value) -> environment.put("ASSIGNMENT_" + environment.size(), name + "=" + value));
-        List<String> command = new ArrayList<>(namespaces.createEntryCommand(namespace));
+        List<String> command = new ArrayList<>(createEntryCommand(image, node));
         // This bounds a fork bomb between two measurements. The monitor reports the lower, configured limit.
         command.addAll(List.of("prlimit", "--core=0", "--nproc=" + limits.kernelThreads(), "--"));
         command.addAll(List.of("sh", "-c", FORK_SCRIPT, "effectcert-sandbox"));
@@ -173,13 +144,7 @@ final class NamespaceSandbox implements Sandbox {
     }
 
     @Override
-    public synchronized NodeNamespaces getNodeNamespaces() throws IOException {
-        if (!namespaces.isAlive()) {
-            throw new IOException("the sandbox's init process has exited");
-        }
-        if (nodeNamespaces == null) {
-            nodeNamespaces = new NodeNamespaces(namespaces.createBrokerCommand());
-        }
+    public NodeNamespaces getNodeNamespaces() {
         return nodeNamespaces;
     }
 
@@ -248,12 +213,25 @@ final class NamespaceSandbox implements Sandbox {
         monitor.stopPolling();
         preparation.cancel(true);
         namespaces.close();
-        network.close();
-        synchronized (this) {
-            if (nodeNamespaces != null) {
-                nodeNamespaces.close();
-            }
+        nodeNamespaces.close();
+    }
+
+    private List<String> createEntryCommand(@Nullable String image, @Nullable Node node) throws IOException {
+        if (node == null) {
+            return namespaces.createEntryCommand(null, null);
         }
+        Path mountFile = node.namespace()
+                .ensureMountNamespace(namespaces.getMountFile(), () -> createMounts(image, node.directories()));
+        return namespaces.createEntryCommand(node.namespace().getNetworkFile(), mountFile);
+    }
+
+    private List<BindMount> createMounts(@Nullable String image, NodeDirectories directories) throws IOException {
+        namespaces.grantOwnership(directories.data());
+        namespaces.grantOwnership(directories.logs());
+        List<BindMount> mounts = new ArrayList<>(List.of(Namespaces.PROC_MOUNT));
+        List<BindMount> nodeMounts = directories.createMounts(SandboxPaths.TEMPORARY_DIRECTORIES, programPaths);
+        mounts.addAll(image == null ? nodeMounts : images.relocateMounts(image, nodeMounts));
+        return mounts;
     }
 
     private static String formatEnvArguments(Set<String> variables) {

@@ -1,7 +1,8 @@
 package dev.effectcert.supervisor.sandbox;
 
+import dev.effectcert.supervisor.namespace.BindMount;
+import dev.effectcert.supervisor.namespace.NodeNamespaces;
 import dev.effectcert.supervisor.process.ProcessTable;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,28 +23,33 @@ import org.jspecify.annotations.Nullable;
  * closes, however the JVM exits. Thread-safe.
  *
  * <p>A root agent runs the engine under an unused user id, because a user namespace that maps root would still own
- * root's files, such as those in /proc/sys. Any other agent maps its own id in a user namespace.
+ * root's files, such as those in /proc/sys. Any other agent maps its own id in a user namespace. Its parent is that of
+ * the broker, which can therefore copy the mounts for each node, while the engine has no capability over the copies.
  */
 final class Namespaces implements AutoCloseable {
     static final String TOOL_PATH = "/usr/sbin:/usr/bin:/sbin:/bin";
 
     static final boolean IS_ROOT = isRootUser();
+
+    /** A process that creates a user namespace writes to /proc. */
+    static final BindMount PROC_MOUNT = new BindMount(Path.of("/proc"), Path.of("/proc"), true);
     // systemd and Debian's adduser allocate no user in this range.
     private static final int FIRST_USER_ID = 60_578;
     private static final int USER_ID_COUNT = 600;
     private static final AtomicInteger USER_COUNTER =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(USER_ID_COUNT));
-    private static final Path EPHEMERAL_PORTS_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int EXIT_TIMEOUT_SECONDS = 5;
 
     private final int userId = FIRST_USER_ID + Math.floorMod(USER_COUNTER.getAndIncrement(), USER_ID_COUNT);
+    private final List<String> brokerEntryCommand;
     private final Process unshare;
     private final ProcessHandle init;
 
-    record Mount(Path source, Path target, boolean writable) {}
-
     /** Applies {@code mounts} in order to an empty root file system, which is assembled on {@code mountPoint}. */
-    Namespaces(Path mountPoint, List<Mount> mounts) throws IOException {
+    Namespaces(Path mountPoint, List<BindMount> mounts, NodeNamespaces broker) throws IOException {
+        brokerEntryCommand = IS_ROOT
+                ? List.of()
+                : List.of("nsenter", "--user=" + broker.awaitOwnerFile(), "--preserve-credentials", "--");
         ProcessBuilder builder = new ProcessBuilder(createInitCommand(mountPoint, mounts)).redirectErrorStream(true);
         builder.environment().clear();
         builder.environment().put("PATH", TOOL_PATH);
@@ -78,29 +84,17 @@ final class Namespaces implements AutoCloseable {
         awaitInit();
     }
 
-    /** Returns the prefix that runs a command of the agent in the network namespace, where no engine process can see it. */
-    List<String> createNetworkEntryCommand() {
-        return List.of("env PATH=%s setsid nsenter --target=%d --net%s --"
-                .formatted(TOOL_PATH, init.pid(), IS_ROOT ? "" : " --user --preserve-credentials")
-                .split(" "));
+    Path getMountFile() {
+        return Path.of("/proc/" + init.pid() + "/ns/mnt");
     }
 
-    /**
-     * Returns the prefix that runs a command of the agent with the capabilities to create network namespaces, which the
-     * sandbox's processes can enter.
-     */
-    List<String> createBrokerCommand() {
-        return createBrokerCommand(
-                List.of("nsenter", "--target=" + init.pid(), "--user", "--preserve-credentials", "--"));
-    }
-
-    /** Without root, the command gets a user namespace below the one that {@code userEntryCommand} enters. */
-    static List<String> createBrokerCommand(List<String> userEntryCommand) {
+    /** Returns the prefix that runs a broker. Without root, it gets a user namespace with {@code unshareOptions}. */
+    static List<String> createBrokerCommand(String... unshareOptions) {
         List<String> command = new ArrayList<>(List.of("env", "PATH=" + TOOL_PATH, "setsid"));
         if (!IS_ROOT) {
-            command.addAll(userEntryCommand);
-            // nsenter can keep capabilities only since util-linux 2.39.
-            command.addAll(List.of("unshare", "--map-current-user", "--keep-caps", "--"));
+            command.add("unshare");
+            command.addAll(List.of(unshareOptions));
+            command.add("--");
         }
         return command;
     }
@@ -113,19 +107,23 @@ final class Namespaces implements AutoCloseable {
 
     /**
      * Returns the prefix that runs a command in the namespaces without privileges. Only the command's children are in the
-     * PID namespace. The command enters {@code node}, unless that is null, in place of the sandbox's network namespace.
+     * PID namespace. Unless they are null, the two files replace the sandbox's network and mount namespaces.
      */
-    List<String> createEntryCommand(@Nullable NodeNamespace node) {
+    List<String> createEntryCommand(@Nullable Path networkFile, @Nullable Path mountFile) {
         String entry = IS_ROOT ? "--setuid=%d --setgid=%d".formatted(userId, userId) : "--user --preserve-credentials";
-        List<String> command = new ArrayList<>();
+        List<String> command = new ArrayList<>(brokerEntryCommand);
         if (IS_ROOT) {
             // Opening /dev/stdout or /dev/stderr needs write permission on the output pipe, which root created.
             command.addAll(List.of(
                     "sh", "-c", "chown %d /proc/self/fd/1 && exec \"$@\"".formatted(userId), "effectcert-sandbox"));
         }
         command.addAll(List.of(
-                "nsenter --target=%d --mount --pid --ipc --net%s --no-fork %s setpriv --no-new-privs --inh-caps=-all --"
-                        .formatted(init.pid(), node == null ? "" : "=" + node.getFile(), entry)
+                "nsenter --target=%d --mount%s --pid --ipc --net%s --no-fork %s setpriv --no-new-privs --inh-caps=-all --"
+                        .formatted(
+                                init.pid(),
+                                mountFile == null ? "" : "=" + mountFile,
+                                networkFile == null ? "" : "=" + networkFile,
+                                entry)
                         .split(" ")));
         return command;
     }
@@ -141,23 +139,18 @@ final class Namespaces implements AutoCloseable {
         ProcessTable.removeAdopter(init);
     }
 
-    private List<String> createInitCommand(Path mountPoint, List<Mount> mounts) throws IOException {
-        List<String> command =
-                new ArrayList<>(List.of("setsid", "unshare", "--mount", "--pid", "--ipc", "--net", "--kill-child"));
+    private List<String> createInitCommand(Path mountPoint, List<BindMount> mounts) throws IOException {
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        command.addAll(brokerEntryCommand);
+        command.addAll(List.of("unshare", "--mount", "--pid", "--ipc", "--net", "--kill-child"));
         if (!IS_ROOT) {
             command.addAll(List.of("--map-user=" + userId, "--map-group=" + userId, "--keep-caps"));
         }
         String script =
                 IOUtils.resourceToString("/dev/effectcert/supervisor/sandbox/init.bash", StandardCharsets.UTF_8);
-        command.addAll(List.of(
-                "bash",
-                "-c",
-                script,
-                "effectcert-sandbox",
-                mountPoint.toString(),
-                Integer.toString(userId),
-                Files.readAllLines(EPHEMERAL_PORTS_FILE).getFirst()));
-        for (Mount mount : mounts) {
+        command.addAll(
+                List.of("bash", "-c", script, "effectcert-sandbox", mountPoint.toString(), Integer.toString(userId)));
+        for (BindMount mount : mounts) {
             command.addAll(List.of(
                     mount.writable() ? "rw" : "ro",
                     mount.source().toString(),

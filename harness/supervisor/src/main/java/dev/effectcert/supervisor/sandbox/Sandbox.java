@@ -1,37 +1,30 @@
 package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import dev.effectcert.supervisor.namespace.NodeNamespace;
+import dev.effectcert.supervisor.namespace.NodeNamespaces;
 import dev.effectcert.supervisor.process.ProcessSpec;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespaces;
-import dev.effectcert.transport.Network;
 import dev.effectcert.transport.TrafficLimits;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The environment of one run's hosts and services on this agent. The default methods confine nothing. Thread-safe. */
+/** The environment of one run's hosts and services on this agent. The default methods only separate its nodes. Thread-safe. */
 public interface Sandbox extends AutoCloseable {
     Sandbox UNCONFINED = new Sandbox() {};
 
-    /** Returns a spec that runs the command of {@code spec} in the sandbox, and in {@code image} unless that is null, with write access to {@code directories}. */
-    default ProcessSpec confineProcess(ProcessSpec spec, @Nullable String image, List<Path> directories)
+    /** A host or a member that has namespaces of its own, which must come from {@link #getNodeNamespaces}. */
+    record Node(NodeNamespace namespace, NodeDirectories directories) {}
+
+    /** Returns a spec that runs the command of {@code spec} in the sandbox, and in {@code image} and {@code node} unless they are null. */
+    default ProcessSpec confineProcess(ProcessSpec spec, @Nullable String image, @Nullable Node node)
             throws IOException {
-        return confineProcess(spec, image, directories, null);
+        return node == null ? spec : UnconfinedNamespaces.enterNamespace(spec, node.directories(), node.namespace());
     }
 
-    /** Also runs the command in {@code namespace} unless that is null, which must come from {@link #getNodeNamespaces}. */
-    default ProcessSpec confineProcess(
-            ProcessSpec spec, @Nullable String image, List<Path> directories, @Nullable NodeNamespace namespace)
-            throws IOException {
-        return namespace == null ? spec : UnconfinedNamespaces.enterNamespace(spec, namespace);
-    }
-
-    /** Returns the source of network namespaces for single nodes, which the first call starts. */
+    /** Returns the source of the namespaces of single nodes. */
     default NodeNamespaces getNodeNamespaces() throws IOException {
         return UnconfinedNamespaces.getNamespaces();
     }
@@ -39,11 +32,6 @@ public interface Sandbox extends AutoCloseable {
     /** Returns a mutable map of the general variables, such as PATH and HOME. */
     default Map<String, String> createBaseEnvironment(@Nullable String image) {
         return ProcessSpec.createBaseEnvironment();
-    }
-
-    /** Returns the network in which the processes listen and connect. */
-    default Network getNetwork() {
-        return Network.MACHINE;
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.effectcert.supervisor.sandbox;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +16,15 @@ import java.util.stream.Stream;
  */
 public record SandboxPaths(Path build, Path data, Path logs, Path scratch) {
     static final List<Path> TEMPORARY_DIRECTORIES = List.of(Path.of("/tmp"), Path.of("/dev/shm"));
+
+    /** Creates the directories of a trial below {@code directory}. Its build is the JDK. */
+    static SandboxPaths createTrialPaths(Path directory) throws IOException {
+        return new SandboxPaths(
+                Path.of(System.getProperty("java.home")),
+                Files.createDirectory(directory.resolve("data")),
+                Files.createDirectory(directory.resolve("logs")),
+                Files.createDirectory(directory.resolve("scratch")));
+    }
 
     /** Returns the directory of the machine that backs one of the {@link #TEMPORARY_DIRECTORIES}. */
     Path locateTemporaryDirectory(Path target) {

@@ -1,11 +1,11 @@
 # PID 1 of a sandbox. It builds the root file system, prints "ready", and reaps orphans until its standard input ends.
 # When it exits, the kernel kills every other process of the PID namespace.
-# Arguments: ROOT USER_ID EPHEMERAL_PORTS, then MODE SOURCE TARGET for each bind mount, where MODE is ro or rw.
+# Arguments: ROOT USER_ID, then MODE SOURCE TARGET for each bind mount, where MODE is ro or rw.
 # Input: SOURCE and TARGET of further bind mounts within the sandbox, each ended by NUL. It prints "ready" after each.
 set -euo pipefail
 umask 022
-root=$1 user_id=$2 ephemeral_ports=$3
-shift 3
+root=$1 user_id=$2
+shift 2
 
 bind_path() {
   local source=$1 target=$root$2
@@ -29,8 +29,6 @@ remount_read_only() {
 mount --types tmpfs --options mode=755 sandbox "$root"
 mkdir "$root"/{dev,etc,proc}
 mount --types proc proc "$root/proc"
-# The agent reserves the ports of hosts and services outside the machine's range.
-echo "$ephemeral_ports" >"$root/proc/sys/net/ipv4/ip_local_port_range"
 for device in null zero full random urandom; do
   bind_path "/dev/$device" "/dev/$device"
 done

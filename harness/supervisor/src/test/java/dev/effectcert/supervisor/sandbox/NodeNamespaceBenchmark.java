@@ -2,8 +2,8 @@ package dev.effectcert.supervisor.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.supervisor.sandbox.network.NamespaceSpec;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
+import dev.effectcert.supervisor.namespace.NamespaceSpec;
+import dev.effectcert.supervisor.namespace.NodeNamespace;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +16,7 @@ class NodeNamespaceBenchmark {
 
     @RepeatedTest(3)
     void measureNamespaces() throws IOException {
-        NamespaceSpec spec = new NamespaceSpec("127.100.0.1", 16, 21_002, List.of(21_000), true);
+        NamespaceSpec spec = new NamespaceSpec("127.100.0.1", 16, 21_002, List.of(21_000));
         List<RuntimeException> failures = new ArrayList<>();
         List<NodeNamespace> namespaces = new ArrayList<>();
         long startNs = System.nanoTime();

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.effectcert.supervisor.namespace.NamespaceSpec;
+import dev.effectcert.supervisor.namespace.NodeNamespace;
+import dev.effectcert.supervisor.namespace.NodeNamespaces;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
-import dev.effectcert.supervisor.sandbox.network.NamespaceSpec;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespace;
-import dev.effectcert.supervisor.sandbox.network.NodeNamespaces;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -131,7 +131,7 @@ class NodeNamespaceTest extends SandboxFixture {
     }
 
     private static NamespaceSpec createSpec(InetAddress node) {
-        return new NamespaceSpec(node.getHostAddress(), 16, PROXY_PORT, List.of(PORT), false);
+        return new NamespaceSpec(node.getHostAddress(), 16, PROXY_PORT, List.of(PORT));
     }
 
     private Channel openListener(NodeNamespace namespace, InetSocketAddress address) {
@@ -153,9 +153,12 @@ class NodeNamespaceTest extends SandboxFixture {
     private String runScript(NodeNamespace namespace, String script) throws Exception {
         sandbox.awaitPreparation();
         Path output = Files.createTempFile(root, "output", "");
+        NodeDirectories directories = new NodeDirectories(
+                createDirectory("data/node"), createDirectory("logs/node"), root.resolve("data/.scratch"), List.of());
         ProcessSpec spec = new ProcessSpec(
                 List.of("bash", "-ec", script), sandbox.createBaseEnvironment(null), Path.of("/"), output, 10_000);
-        assertThat(ProcessGroup.start(sandbox.confineProcess(spec, null, List.of(), namespace))
+        assertThat(ProcessGroup.start(sandbox.confineProcess(
+                                spec, null, namespace == null ? null : new Sandbox.Node(namespace, directories)))
                         .onExit()
                         .get())
                 .isZero();

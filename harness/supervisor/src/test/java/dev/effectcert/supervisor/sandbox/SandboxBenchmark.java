@@ -32,7 +32,7 @@ class SandboxBenchmark {
             long openedNs = System.nanoTime();
             List<ProcessGroup> groups = new ArrayList<>();
             for (int index = 0; index < 200; index++) {
-                groups.add(ProcessGroup.start(sandbox.confineProcess(spec, null, List.of())));
+                groups.add(ProcessGroup.start(sandbox.confineProcess(spec, null, null)));
             }
             assertThat(groups).allMatch(group -> group.onExit().join() == 0);
             System.out.printf(

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.protocol.config.YamlFiles;
+import dev.effectcert.supervisor.namespace.NamespaceSpec;
+import dev.effectcert.supervisor.namespace.NodeNamespace;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -19,13 +24,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 abstract class SandboxFixture {
+    static final String NODE = "process";
+
     @TempDir
     Path root;
 
     Sandbox sandbox = Sandbox.UNCONFINED;
 
+    final List<RuntimeException> socketFailures = new CopyOnWriteArrayList<>();
+
+    private final Map<String, NodeNamespace> namespaces = new HashMap<>();
+
     @AfterEach
     void closeSandbox() {
+        namespaces.values().forEach(NodeNamespace::close);
         sandbox.close();
     }
 
@@ -64,16 +76,29 @@ abstract class SandboxFixture {
     }
 
     ProcessGroup startCommand(@Nullable String image, String... command) throws IOException {
+        return startInNode(NODE, image, command);
+    }
+
+    /** Returns those of the node {@code name}, which the first call creates. */
+    NodeNamespace getNamespace(String name) {
+        NamespaceSpec spec = new NamespaceSpec("127.100.0.1", 16, 21_002, List.of());
+        return namespaces.computeIfAbsent(
+                name, _ -> Uncheck.get(() -> sandbox.getNodeNamespaces().createNamespace(spec, socketFailures::add)));
+    }
+
+    ProcessGroup startInNode(String name, @Nullable String image, String... command) throws IOException {
         sandbox.awaitPreparation();
         Files.deleteIfExists(root.resolve("output"));
-        Path data = createDirectory("data/process");
-        Path logs = createDirectory("logs/process");
+        Path data = createDirectory("data/" + name);
+        Path logs = createDirectory("logs/" + name);
         Map<String, String> environment = sandbox.createBaseEnvironment(image);
         environment.putAll(
                 Map.of("DATA", data.toString(), "LOGS", logs.toString(), "TEXT", "two  words\n'${HOME}' \\c #"));
-        ProcessSpec spec =
-                new ProcessSpec(List.of(command), environment, root.resolve("build"), root.resolve("output"), 10_000);
-        return ProcessGroup.start(sandbox.confineProcess(spec, image, List.of(data, logs)));
+        ProcessSpec spec = new ProcessSpec(
+                List.of(command), environment, createDirectory("build"), root.resolve("output"), 10_000);
+        NodeDirectories directories = new NodeDirectories(data, logs, root.resolve("data/.scratch/" + name), List.of());
+        return ProcessGroup.start(
+                sandbox.confineProcess(spec, image, new Sandbox.Node(getNamespace(name), directories)));
     }
 
     String runScript(String script) throws Exception {

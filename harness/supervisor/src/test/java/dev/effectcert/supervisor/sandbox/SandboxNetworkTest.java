@@ -24,7 +24,6 @@ import java.net.Socket;
 import java.net.SocketAddress;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -58,9 +57,10 @@ class SandboxNetworkTest extends SandboxFixture {
 
     @Test
     void shouldReachTheServerOfABuildOnlyThroughItsNetwork() throws Exception {
-        Vertx vertx = VertxRuntime.createVertx(1, sandbox.getNetwork());
+        Vertx vertx = VertxRuntime.createVertxForAliases(1);
         try (PortReservation port = PortReservation.reserve();
-                HostClient client = new HostClient(vertx, port.getPort(), Duration.ofSeconds(20))) {
+                HostClient client = new HostClient(
+                        vertx, getNamespace(NODE).getNetwork(), port.getPort(), Duration.ofSeconds(20), text -> text)) {
             startCommand(null, "perl", "-MIO::Socket::INET", "-e", """
                     $server = IO::Socket::INET->new(LocalAddr => "127.0.0.1:$ARGV[0]", Listen => 8);
                     while ($client = $server->accept) {
@@ -84,7 +84,7 @@ class SandboxNetworkTest extends SandboxFixture {
         SocketAddress address = openListener(0, closures);
 
         for (int index = 0; index < connectionCount; index++) {
-            try (SocketChannel socket = sandbox.getNetwork().openSocket()) {
+            try (SocketChannel socket = getNamespace(NODE).getNetwork().openSocket()) {
                 socket.connect(address);
             }
         }
@@ -92,28 +92,11 @@ class SandboxNetworkTest extends SandboxFixture {
         assertThat(closures.await(30, TimeUnit.SECONDS)).isTrue();
     }
 
-    @Test
-    void shouldReportAFailureOfTheHarnessIfTheBrokerExits() {
-        CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
-        sandbox.startMonitor(_ -> {}, failure::complete);
-        ProcessHandle broker = ProcessHandle.current()
-                .children()
-                .filter(child -> child.info().commandLine().orElse("").endsWith("SocketBroker"))
-                .findFirst()
-                .orElseThrow();
-        broker.destroyForcibly();
-
-        await().pollInterval(Duration.ofMillis(1))
-                .untilAsserted(() -> assertThatThrownBy(
-                                () -> sandbox.getNetwork().openSocket().close())
-                        .isInstanceOf(IOException.class));
-        assertThat(failure.getNow(null)).hasMessageContaining("cannot open a socket in the sandbox");
-    }
-
     private SocketAddress openListener(int port, CountDownLatch closures) {
         return new ServerBootstrap()
                 .group(eventLoop)
-                .channelFactory((ChannelFactory<NioServerSocketChannel>) sandbox.getNetwork()::openNioListener)
+                .channelFactory((ChannelFactory<NioServerSocketChannel>)
+                        getNamespace(NODE).getNetwork()::openNioListener)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

@@ -57,19 +57,6 @@ class SandboxTest extends SandboxFixture {
                 .isEqualTo("-1 Function not implemented");
     }
 
-    /** All processes of a run share one mount namespace, one network and one user. */
-    @Test
-    void knownIssueCellReadsTheFilesOfAnotherCell() throws Exception {
-        openSandbox("{}");
-        Files.writeString(createDirectory("data/cell-1-service-store").resolve("file"), "content");
-
-        String output = runScript("cat $DATA/../cell-1-service-store/file");
-
-        assertThatThrownBy(() -> assertThat(output).isEmpty())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("content");
-    }
-
     @Test
     void shouldApplyTheEnvironmentOnlyToTheCommand() throws Exception {
         openSandbox("{}");

@@ -1,4 +1,4 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,22 +9,27 @@ import java.net.Inet4Address;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.StringJoiner;
 
 /**
- * The process that creates and holds the network namespaces of nodes, and creates sockets in them. Its one thread moves
- * between them. Each line of input is a request, and each reply is a line of descriptors, or "error" and the cause:
+ * The process that creates and holds the namespaces of nodes, and creates sockets in them. The agent cannot, since a multithreaded
+ * process cannot enter a user namespace. Each line of input is a request, and each reply is a line of descriptors, or "error" and the cause:
  *
  * <pre>
  * create ADDRESS PREFIX_LENGTH PROXY_PORT RESERVED_PORTS
+ * mount BASE_NAMESPACE_FILE BIND_MOUNT...
  * open NAMESPACE_DESCRIPTOR SOCKET_COUNT
  * close DESCRIPTOR...
  * </pre>
  */
 public final class NamespaceBroker {
     static final String ERROR_PREFIX = "error ";
+    static final int AF_INET = 2;
 
     private static final int CLONE_NEWNET = 0x4000_0000;
+    private static final int SOCK_STREAM = 1;
+    private static final int SOCK_NONBLOCK = 0x800;
     private static final int SOL_SOCKET = 1;
     private static final int SO_REUSEADDR = 2;
     private static final int SOL_IP = 0;
@@ -53,6 +58,9 @@ public final class NamespaceBroker {
                         Integer.parseInt(words[2]) / Byte.SIZE,
                         Integer.parseInt(words[3]),
                         words[4]));
+            case "mount" ->
+                Integer.toString(
+                        MountNamespaces.createNamespace(words[1], List.of(words).subList(2, words.length)));
             case "open" -> openSockets(Integer.parseInt(words[1]), Integer.parseInt(words[2]));
             case "close" -> {
                 for (int index = 1; index < words.length; index++) {
@@ -67,7 +75,7 @@ public final class NamespaceBroker {
     private static int createNamespace(Inet4Address address, int prefixBytes, int proxyPort, String reservedPorts)
             throws IOException {
         Libc.callFunction("unshare", CLONE_NEWNET);
-        int socket = SocketBroker.openSocket();
+        int socket = openSocket();
         try {
             LoopbackInterface.enableInterface(socket);
             LoopbackInterface.addAddress(socket, address, prefixBytes);
@@ -90,7 +98,7 @@ public final class NamespaceBroker {
         try (Arena arena = Arena.ofConfined()) {
             long enabled = arena.allocateFrom(ValueLayout.JAVA_INT, 1).address();
             for (int index = 0; index < count; index++) {
-                int socket = SocketBroker.openSocket();
+                int socket = openSocket();
                 // The rule delivers only to a transparent listener.
                 Libc.callFunction("setsockopt", socket, SOL_IP, IP_TRANSPARENT, enabled, Integer.BYTES);
                 // An accepted socket has the port that was dialed, on which the node's own server may listen at
@@ -103,5 +111,9 @@ public final class NamespaceBroker {
             }
         }
         return descriptors.toString();
+    }
+
+    private static int openSocket() throws IOException {
+        return Libc.callFunction("socket", AF_INET, SOCK_STREAM | SOCK_NONBLOCK);
     }
 }

@@ -1,9 +1,9 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
-import static dev.effectcert.supervisor.sandbox.network.NetlinkMessages.concatenateParts;
-import static dev.effectcert.supervisor.sandbox.network.NetlinkMessages.encodeAttribute;
-import static dev.effectcert.supervisor.sandbox.network.NetlinkMessages.encodeMessage;
-import static dev.effectcert.supervisor.sandbox.network.NetlinkMessages.encodeNested;
+import static dev.effectcert.supervisor.namespace.NetlinkMessages.concatenateParts;
+import static dev.effectcert.supervisor.namespace.NetlinkMessages.encodeAttribute;
+import static dev.effectcert.supervisor.namespace.NetlinkMessages.encodeMessage;
+import static dev.effectcert.supervisor.namespace.NetlinkMessages.encodeNested;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;

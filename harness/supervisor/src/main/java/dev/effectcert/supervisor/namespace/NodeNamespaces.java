@@ -1,21 +1,23 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
-/** Creates network namespaces through one {@link NamespaceBroker}, which exits with this JVM. Thread-safe. */
+/** Creates the namespaces of nodes through one {@link NamespaceBroker}, which exits with this JVM. Thread-safe. */
 public final class NodeNamespaces implements AutoCloseable {
-    private static final String REQUIREMENTS = """
-            A manifest with replicas or ports needs Linux with nftables and its tproxy expression (the modules nf_tables and
-            nft_tproxy), util-linux 2.38 or later, and either root with CAP_SYS_ADMIN and CAP_NET_ADMIN, or unprivileged user namespaces.""";
+    public static final String REQUIREMENTS = """
+            The namespaces of hosts and services need Linux 5.12 or later with nftables and its tproxy expression (the modules nf_tables
+            and nft_tproxy), util-linux 2.38 or later, and either root with CAP_SYS_ADMIN and CAP_NET_ADMIN, or unprivileged user namespaces.""";
 
     private final Process broker;
     /** Fair, so that an event loop that needs a socket waits behind no burst of new namespaces that began later. */
@@ -30,7 +32,7 @@ public final class NodeNamespaces implements AutoCloseable {
     /**
      * Creates a namespace that has only a loopback interface.
      *
-     * @param failureHandler as for {@link NamespaceNetwork}
+     * @param failureHandler is told of each socket that cannot be opened in it
      */
     public NodeNamespace createNamespace(NamespaceSpec spec, Consumer<RuntimeException> failureHandler)
             throws IOException {
@@ -45,7 +47,13 @@ public final class NodeNamespaces implements AutoCloseable {
         } catch (IOException e) {
             throw new IOException("cannot create a network namespace: " + e.getMessage() + "\n" + REQUIREMENTS, e);
         }
-        return new NodeNamespace(this, descriptor, spec.isHost(), failureHandler);
+        return new NodeNamespace(this, descriptor, failureHandler);
+    }
+
+    /** Blocks until the broker runs, and returns the file of its user namespace, which owns those of the nodes. */
+    public Path awaitOwnerFile() throws IOException {
+        var _ = sendRequest("close");
+        return getProcessDirectory().resolve("ns/user");
     }
 
     public boolean isAlive() {
@@ -57,6 +65,18 @@ public final class NodeNamespaces implements AutoCloseable {
     public void close() {
         // Unlike the process, its handle leaves the pipes open for a request in progress.
         broker.toHandle().destroyForcibly();
+    }
+
+    /** Returns the broker's descriptor of a namespace as {@link MountNamespaces} creates it. */
+    String createMountNamespace(@Nullable Path baseFile, List<BindMount> mounts) throws IOException {
+        try {
+            return sendRequest("mount %s %s"
+                    .formatted(
+                            Objects.toString(baseFile, ""),
+                            mounts.stream().map(MountNamespaces::encodeMount).collect(Collectors.joining(" "))));
+        } catch (IOException e) {
+            throw new IOException("cannot create a mount namespace: " + e.getMessage() + "\n" + REQUIREMENTS, e);
+        }
     }
 
     Path getProcessDirectory() {

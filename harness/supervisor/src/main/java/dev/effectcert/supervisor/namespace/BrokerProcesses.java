@@ -1,4 +1,4 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
-/** Starts the small JVMs that create sockets in other network namespaces, and copies their descriptors. */
+/** Starts the small JVMs that work in other namespaces, and copies their descriptors. */
 final class BrokerProcesses {
-    static final int SYS_PIDFD_OPEN = 434;
-    static final int SYS_PIDFD_GETFD = 438;
+    private static final int SYS_PIDFD_OPEN = 434;
+    private static final int SYS_PIDFD_GETFD = 438;
 
     private BrokerProcesses() {}
 

@@ -1,4 +1,4 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import java.util.List;
 
@@ -9,5 +9,4 @@ import java.util.List;
  * @param proxyPort the port at 127.0.0.1 whose listener gets each connection to another address of that range
  * @param serverPorts those on which the node listens
  */
-public record NamespaceSpec(
-        String ipAddress, int prefixLength, int proxyPort, List<Integer> serverPorts, boolean isHost) {}
+public record NamespaceSpec(String ipAddress, int prefixLength, int proxyPort, List<Integer> serverPorts) {}

@@ -1,4 +1,4 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -34,7 +34,7 @@ final class LoopbackInterface {
 
     private static void sendAddress(int socket, int request, byte[] address) throws IOException {
         sendRequest(socket, request, "lo:1", value -> {
-            value.set(ValueLayout.JAVA_SHORT, 0, (short) SocketBroker.AF_INET);
+            value.set(ValueLayout.JAVA_SHORT, 0, (short) NamespaceBroker.AF_INET);
             value.asSlice(SIN_ADDR_OFFSET).copyFrom(MemorySegment.ofArray(address));
         });
     }

@@ -1,4 +1,4 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import dev.effectcert.transport.Network;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -14,42 +14,22 @@ import java.net.StandardProtocolFamily;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.util.List;
 import java.util.function.Consumer;
 import org.apache.commons.io.function.Uncheck;
 
 /**
- * The network of a sandbox or of a node, which has only a loopback interface. Neither the JDK nor Netty adopts an unconnected socket,
+ * The network of a node, which has only a loopback interface. Neither the JDK nor Netty adopts an unconnected socket,
  * so each channel is created as usual and its socket is replaced before the first use. Thread-safe.
  */
-public final class NamespaceNetwork implements Network, AutoCloseable {
+final class NamespaceNetwork implements Network, AutoCloseable {
     private static final int O_CLOEXEC = 0x80000;
 
-    private final String name;
     private final SocketSource sockets;
     private final Consumer<RuntimeException> failureHandler;
     private volatile boolean isClosed;
 
-    /**
-     * Brings up the loopback interface of the namespace that {@code entryCommand} enters.
-     *
-     * @param failureHandler is told of each socket that cannot be opened, which callers take for a refused connection
-     */
-    public NamespaceNetwork(List<String> entryCommand, Consumer<RuntimeException> failureHandler) throws IOException {
-        this.failureHandler = failureHandler;
-        name = "the sandbox";
-        SocketPool pool = new SocketPool(entryCommand);
-        sockets = pool;
-        try {
-            pool.enableLoopback();
-        } catch (IOException e) {
-            sockets.close();
-            throw new IOException("cannot set up the sandbox's network: " + e.getMessage(), e);
-        }
-    }
-
+    /** {@code failureHandler} is told of each socket that cannot be opened, which callers take for a refused connection. */
     NamespaceNetwork(SocketSource sockets, Consumer<RuntimeException> failureHandler) {
-        name = "a node's network namespace";
         this.sockets = sockets;
         this.failureHandler = failureHandler;
     }
@@ -122,8 +102,8 @@ public final class NamespaceNetwork implements Network, AutoCloseable {
             }
         } catch (IOException e) {
             if (!isClosed) {
-                failureHandler.accept(
-                        new UncheckedIOException("cannot open a socket in " + name + ": " + e.getMessage(), e));
+                failureHandler.accept(new UncheckedIOException(
+                        "cannot open a socket in a node's network namespace: " + e.getMessage(), e));
             }
             channel.close();
             throw e;

@@ -1,4 +1,4 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import dev.effectcert.transport.Network;
 import java.io.IOException;
@@ -12,14 +12,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The network namespace of one host or member, which outlives its restarts. Thread-safe. */
+/** The network and mount namespaces of one host or member, which outlive its restarts. Thread-safe. */
 public final class NodeNamespace implements AutoCloseable {
-    /** Each spare socket costs a descriptor. Hosts are many and get few connections, and members are the opposite. */
-    private static final int HOST_BATCH_SIZE = 4;
+    /** Each spare socket costs a descriptor, so a batch grows only when the spare ones have run out. */
+    private static final int MIN_BATCH_SIZE = 2;
 
-    private static final int MEMBER_BATCH_SIZE = 32;
+    private static final int MAX_BATCH_SIZE = 32;
 
     /** A platform thread, because a read from the broker's pipe would occupy the carrier of a virtual one. */
     private static final Executor PREFETCHER = Executors.newSingleThreadExecutor(
@@ -27,19 +28,19 @@ public final class NodeNamespace implements AutoCloseable {
 
     private final NodeNamespaces broker;
     private final String descriptor;
-    private final int batchSize;
     private final NamespaceNetwork network;
     private final Queue<Integer> spareSockets = new ArrayDeque<>();
     private final AtomicBoolean isPrefetching = new AtomicBoolean();
     /** Held during each request to the broker, which reuses the number of a closed descriptor. */
     private final Object requestLock = new Object();
 
+    private volatile @Nullable String mountDescriptor;
+    private volatile int batchSize = MIN_BATCH_SIZE;
     private volatile boolean isClosed;
 
-    NodeNamespace(NodeNamespaces broker, String descriptor, boolean isHost, Consumer<RuntimeException> failureHandler) {
+    NodeNamespace(NodeNamespaces broker, String descriptor, Consumer<RuntimeException> failureHandler) {
         this.broker = broker;
         this.descriptor = descriptor;
-        batchSize = isHost ? HOST_BATCH_SIZE : MEMBER_BATCH_SIZE;
         network = new NamespaceNetwork(new Sockets(), failureHandler);
     }
 
@@ -47,12 +48,27 @@ public final class NodeNamespace implements AutoCloseable {
         return network;
     }
 
-    /** Returns the file through which nsenter enters this namespace. */
-    public Path getFile() {
-        if (isClosed) {
-            throw new CancellationException("the network namespace is closed");
+    /** Returns the file through which nsenter enters the network namespace. */
+    public Path getNetworkFile() {
+        return locateDescriptor(descriptor);
+    }
+
+    /**
+     * Returns the file of the mount namespace, which the first call creates: a read-only copy of {@code baseFile}, or of
+     * the machine's if that is null, with {@code mounts}. Calls must not overlap.
+     */
+    public Path ensureMountNamespace(@Nullable Path baseFile, IOSupplier<List<BindMount>> mounts) throws IOException {
+        String existing = mountDescriptor;
+        if (existing != null) {
+            return locateDescriptor(existing);
         }
-        return broker.getProcessDirectory().resolve("fd").resolve(descriptor);
+        List<BindMount> newMounts = mounts.get();
+        synchronized (requestLock) {
+            requireOpen();
+            String created = broker.createMountNamespace(baseFile, newMounts);
+            mountDescriptor = created;
+            return locateDescriptor(created);
+        }
     }
 
     /** Returns the file of the user namespace that owns this one. */
@@ -66,11 +82,23 @@ public final class NodeNamespace implements AutoCloseable {
         network.close();
     }
 
+    private Path locateDescriptor(String number) {
+        requireOpen();
+        return broker.getProcessDirectory().resolve("fd").resolve(number);
+    }
+
+    private void requireOpen() {
+        if (isClosed) {
+            throw new CancellationException("the namespaces of the node are closed");
+        }
+    }
+
     private final class Sockets implements SocketSource {
         @Override
         public int takeSocket() throws IOException {
             Integer socket = pollSocket();
             while (socket == null) {
+                batchSize = Math.min(2 * batchSize, MAX_BATCH_SIZE);
                 refillSockets();
                 socket = pollSocket();
             }
@@ -92,7 +120,7 @@ public final class NodeNamespace implements AutoCloseable {
                     Libc.callFunction("close", socket);
                 }
                 try {
-                    broker.closeDescriptors(descriptor);
+                    broker.closeDescriptors(mountDescriptor == null ? descriptor : descriptor + " " + mountDescriptor);
                 } catch (IOException _) {
                     // The broker has exited, and its descriptors are closed.
                 }

@@ -1,4 +1,4 @@
-package dev.effectcert.supervisor.sandbox.network;
+package dev.effectcert.supervisor.namespace;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -26,6 +26,7 @@ public final class Libc {
                             ValueLayout.JAVA_LONG,
                             ValueLayout.JAVA_LONG,
                             ValueLayout.JAVA_LONG,
+                            ValueLayout.JAVA_LONG,
                             ValueLayout.JAVA_LONG),
                     Linker.Option.captureCallState("errno"));
 
@@ -33,17 +34,24 @@ public final class Libc {
 
     private Libc() {}
 
-    /** Calls a function of up to five {@code arguments} that returns -1 on failure. */
+    /** Calls a function of up to six {@code arguments} that returns -1 on failure. */
     public static int callFunction(String name, long... arguments) throws IOException {
         MemorySegment function =
                 FUNCTIONS.computeIfAbsent(name, Linker.nativeLinker().defaultLookup()::findOrThrow);
-        long[] registers = Arrays.copyOf(arguments, 5);
+        long[] registers = Arrays.copyOf(arguments, 6);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(CALL_STATE);
             int result;
             try {
                 result = (int) DOWNCALL.invokeExact(
-                        function, state, registers[0], registers[1], registers[2], registers[3], registers[4]);
+                        function,
+                        state,
+                        registers[0],
+                        registers[1],
+                        registers[2],
+                        registers[3],
+                        registers[4],
+                        registers[5]);
             } catch (Throwable e) {
                 throw new IllegalStateException("cannot call " + name, e);
             }
