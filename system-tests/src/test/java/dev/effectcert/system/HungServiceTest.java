@@ -17,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,7 +47,7 @@ class HungServiceTest {
                 def route_after_hang(path, body):
                     # A request during the window would end the engine's idleness, which this defect needs.
                     if "/workflows/" in path and os.path.exists(TRIGGER_FILE) and time.time() < os.path.getmtime(TRIGGER_FILE) + 4:
-                        open(TRIGGER_FILE + "-probed", "w").close()
+                        write_marker("probed")
                     with hang_lock: pass
                     return route_request(path, body)
                 serve_original(route_after_hang)
@@ -66,7 +68,7 @@ class HungServiceTest {
                         with hang_lock: time.sleep(HANG_SECONDS)
                     else:
                         subprocess.run(f"kill -STOP {os.getpid()}; sleep {HANG_SECONDS}; kill -CONT {os.getpid()}", shell=True)
-                    open(TRIGGER_FILE + "-resumed", "w").close()
+                    write_marker("resumed")
 
             start_thread(run_defect)
             if sys.argv[1] == "broker": serve_json(lambda path, body: (200, {}))
@@ -97,17 +99,35 @@ class HungServiceTest {
                                 "if __name__",
                                 "TRIGGER_FILE, HUNG_SERVICE, HANG_SECONDS = '%s', '%s', %d\n"
                                                 .formatted(triggerFile, hungService, hangSeconds)
+                                        + EngineMarkers.PYTHON_FUNCTION
                                         + DEFECT));
 
         try (CommandProcess run = ReplayProcess.startReplay(directory, build.resolve("engine.yaml"), SUBMISSION)) {
             run.awaitStage("quiet");
             Thread.sleep(WINDOW_DELAY);
             Files.createFile(triggerFile);
-            run.assertExitCode(0);
+            Thread relay = Thread.startVirtualThread(() -> relayMarkers(triggerFile));
+            try {
+                run.assertExitCode(0);
+            } finally {
+                relay.interrupt();
+            }
         }
 
         Verdict verdict = CommandProcess.readVerdict(directory.resolve(ReplayProcess.OUTPUT_DIRECTORY));
         assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.FAIL);
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).reason()).isEqualTo(Reason.REPEATED_EFFECT);
+    }
+
+    /** Shows each process the markers of all others, until it is interrupted. */
+    private void relayMarkers(Path triggerFile) {
+        while (!Thread.currentThread().isInterrupted()) {
+            for (String name : List.of("probed", "resumed")) {
+                if (EngineMarkers.hasMarker(directory.resolve("out/lab"), name)) {
+                    Uncheck.get(Path.of(triggerFile + "-" + name).toFile()::createNewFile);
+                }
+            }
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
     }
 }

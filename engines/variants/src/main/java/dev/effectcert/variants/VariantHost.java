@@ -9,6 +9,8 @@ import dev.effectcert.reference.host.TickScheduler;
 import dev.effectcert.sdk.EngineHost;
 import dev.effectcert.sdk.HostEnvironment;
 import dev.effectcert.sdk.HostServer;
+import dev.effectcert.variants.replicated.FailoverRelay;
+import dev.effectcert.variants.replicated.ReplicaCheckpoints;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -115,13 +117,14 @@ public final class VariantHost {
             Map.entry("session-lock-idle-timeout", SessionClaimer::createWithIdleTimeout),
             Map.entry("optimistic-win", HonestClaimers.OptimisticWin::new),
             Map.entry("abandon-in-doubt", AbandonInDoubt::new),
+            Map.entry("replica-checkpoints", ReplicaCheckpoints::new),
             Map.entry("no-takeover", NoTakeover::new),
             Map.entry("peer-forwarding", PeerForwarding::new));
 
     private VariantHost() {}
 
     public static void main(String[] partNames) throws IOException {
-        HostEnvironment environment = HostEnvironment.readProcessEnvironment();
+        HostEnvironment environment = FailoverRelay.relayEnvironment();
         GroundTruthGateway gateway = new GroundTruthGateway(environment);
         HostContext context = HostContext.open(environment, gateway);
         List<Object> parts = Stream.of(partNames)

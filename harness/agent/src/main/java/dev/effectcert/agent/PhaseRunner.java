@@ -12,7 +12,6 @@ import dev.effectcert.experiment.fault.Breakpoints;
 import dev.effectcert.experiment.fault.FaultInjector;
 import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.race.Races;
-import dev.effectcert.experiment.run.BypassMonitor;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.workflow.ProgressMonitor;
@@ -41,8 +40,6 @@ final class PhaseRunner {
     private final Races races;
 
     private final LoadRunner load;
-    private final BypassMonitor bypassMonitor;
-    private volatile Optional<String> proxyBypass = Optional.empty();
     private int closingRoundCount;
 
     PhaseRunner(RunContext context, Deployment deployment, LinkProxy proxy, FaultLog faultLog, RunHooks hooks) {
@@ -50,7 +47,6 @@ final class PhaseRunner {
         this.deployment = deployment;
         this.proxy = proxy;
         this.faultLog = faultLog;
-        bypassMonitor = new BypassMonitor(deployment, proxy);
         Recorder recorder = context.gateway().getRecorder();
         progress = new ProgressMonitor(
                 recorder::getTimeNs,
@@ -89,8 +85,7 @@ final class PhaseRunner {
             case SCENARIOS -> {}
             case SERVICE_RESTARTS, QUIET -> throw new IllegalArgumentException("phase " + phase + " has no work");
             case LOAD -> {
-                runUnlessAbandoned(phase, () -> load.runLoad().or(this::findProxyBypass));
-                bypassMonitor.stopMonitoring();
+                runUnlessAbandoned(phase, load::runLoad);
             }
             case HEALING -> {
                 load.awaitFaultsHealed();
@@ -145,19 +140,10 @@ final class PhaseRunner {
             return;
         }
         progress.startPhase();
-        progress.findAbandonCause()
-                .or(this::findProxyBypass)
-                .or(work)
-                .ifPresent(cause -> context.recordEvent(new PhaseAbandoned(phase, cause)));
-    }
-
-    private Optional<String> findProxyBypass() {
-        proxyBypass = proxyBypass.or(bypassMonitor::findBypass);
-        return proxyBypass;
+        progress.findAbandonCause().or(work).ifPresent(cause -> context.recordEvent(new PhaseAbandoned(phase, cause)));
     }
 
     private void runControls() {
-        bypassMonitor.startMonitoring(context.tasks());
         Waits.awaitResult(context.gateway().startCanaries());
         CompletableFuture<?> controlRaces = context.tasks().forkTask(this::runControlRaces);
         progress.startPhase();

@@ -86,7 +86,6 @@ final class TaskSession implements AutoCloseable {
                 hooks,
                 gatewayVertx);
         try {
-            gateway.listenInNetwork(workspace.getSandbox().getNetwork());
             StartPolicy startPolicy = new StartRetries(
                     gateway.getRecorder()::getTimeNs,
                     Waits::sleepFor,

@@ -44,7 +44,7 @@ final class Workspace implements Recorder, AutoCloseable {
         this.root = root;
         directory = new RunDirectory(root);
         sandbox = directory.openSandbox(isolation, buildDirectory, plan.getManifest(), hostCount);
-        vertx = VertxRuntime.createVertx(HOST_EVENT_LOOP_COUNT, sandbox.getNetwork());
+        vertx = VertxRuntime.createVertxForAliases(HOST_EVENT_LOOP_COUNT);
         directory.getPrograms().setListener(this::recordEvent);
         sandbox.startMonitor(this::stopAtLimit, cause -> failTasks(String.valueOf(cause.getMessage())));
         List<EventExecutor> eventLoops = StreamSupport.stream(

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param replay the only experiment of a run that has one cell and no main deployment
  * @param cellAgentCount only in data of earlier releases: how many of the agents, the last ones, held only cells
  * @param task null unless this describes one task of a run
+ * @param sharedNetworkCause why the hosts and services share the machine's network and files; null if each has namespaces
  */
 public record RunDescription(
         String runId,
@@ -34,7 +35,8 @@ public record RunDescription(
         int shardCount,
         @Nullable Experiment replay,
         @Nullable Integer cellAgentCount,
-        @Nullable Task task) {
+        @Nullable Task task,
+        @Nullable String sharedNetworkCause) {
 
     /** One deployment with its own streams, quiet window and seal: the main deployment, or the cell with its {@code number}. */
     public record Task(int number, boolean hasMainDeployment) {}
@@ -62,6 +64,7 @@ public record RunDescription(
                 shardCount,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -78,7 +81,8 @@ public record RunDescription(
                 shardCount,
                 experiment,
                 cellAgentCount,
-                task);
+                task,
+                sharedNetworkCause);
     }
 
     /** Describes a task of this run. It is recorded like a run of its own, whose agents are the task's members. */
@@ -95,7 +99,8 @@ public record RunDescription(
                 shardCount,
                 replay,
                 null,
-                new Task(number, hasMainDeployment));
+                new Task(number, hasMainDeployment),
+                sharedNetworkCause);
     }
 
     /** Returns the id under which the witness stores the streams of a task. */
@@ -115,6 +120,23 @@ public record RunDescription(
     /** Returns false for a replay, and for a task of cells. */
     public boolean hasMainDeployment() {
         return task == null ? replay == null : task.hasMainDeployment();
+    }
+
+    public RunDescription withSharedNetwork(@Nullable String cause) {
+        return new RunDescription(
+                runId,
+                harnessVersion,
+                buildDigest,
+                seed,
+                manifest,
+                profile,
+                agentCount,
+                laneCount,
+                shardCount,
+                replay,
+                cellAgentCount,
+                task,
+                cause);
     }
 
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */

@@ -17,7 +17,6 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -132,13 +131,6 @@ public final class HttpGateway implements Gateway {
     @Override
     public String getUrl() {
         return url;
-    }
-
-    @Override
-    public void listenInNetwork(Network network) {
-        if (!network.equals(Network.MACHINE)) {
-            var _ = openListener(network, URI.create(url).getPort());
-        }
     }
 
     @Override

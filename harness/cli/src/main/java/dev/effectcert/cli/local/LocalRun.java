@@ -81,7 +81,9 @@ public final class LocalRun {
                         Math.clamp(plan.getGroups().size(), 1, size.agentCount()),
                         size.laneCount(),
                         size.shardCount())
-                .withReplay(replay);
+                .withReplay(replay)
+                .withSharedNetwork(
+                        SharedNetwork.selectFallback(plan.getManifest(), replay == null && plan.isCertifying()));
         if (replay == null) {
             Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
             Preflight.checkClockLibrary(

@@ -22,6 +22,7 @@ import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.verdict.Reason;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Infers the {@link LikelyCause} of a repeat. The rules run from the most specific evidence to the least. */
 final class RepeatDiagnosis {
@@ -64,7 +65,8 @@ final class RepeatDiagnosis {
         if (previous.attempt().executionId().equals(repeat.attempt().executionId())) {
             return LikelyCause.NEW_DELIVERY_ID;
         }
-        return explainLateRepeat()
+        return explainByMemberFault()
+                .or(this::explainLateRepeat)
                 .or(() -> injections.stream()
                         .flatMap(injection -> explainByAction(injection.action()).stream())
                         .findFirst())
@@ -74,6 +76,18 @@ final class RepeatDiagnosis {
                 .or(this::explainByHold)
                 .or(this::explainByFailedRequest)
                 .orElseGet(this::inferCauseWithoutFault);
+    }
+
+    private Optional<LikelyCause> explainByMemberFault() {
+        return injections.stream()
+                .flatMap(injection -> switch (injection.action()) {
+                    case CRASH_MEMBER, PAUSE_MEMBER, ISOLATE_MEMBER, CRASH_UNREPLICATED_MEMBER ->
+                        history.hasChangedMember() ? Stream.of(LikelyCause.FAILOVER_LOST_WRITE) : Stream.empty();
+                    case HOLD_MEMBER_LINKS ->
+                        history.hasChangedMember() ? Stream.of(LikelyCause.LAGGING_REPLICA_READ) : Stream.empty();
+                    default -> Stream.<LikelyCause>empty();
+                })
+                .findFirst();
     }
 
     /** Each of these actions tests one mechanism. */

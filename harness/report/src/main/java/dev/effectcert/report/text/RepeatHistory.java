@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Answers what happened to a step before {@code repeat} started, and since {@code previous} did. */
 record RepeatHistory(Plan plan, List<StepEvent> events, StepExecution previous, StepExecution repeat) {
@@ -26,6 +28,17 @@ record RepeatHistory(Plan plan, List<StepEvent> events, StepExecution previous, 
     }
 
     /** Lists the faults of {@link #findExperiment} whose points had been reached when the repeat started. */
+    /** Returns whether more than one member has served the workflow. */
+    boolean hasChangedMember() {
+        return events.stream()
+                        .flatMap(event -> event.getEvent() instanceof MemberServed served
+                                ? Stream.of(served.member())
+                                : Stream.empty())
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
     List<Injection> listReachedInjections() {
         List<Injection> reached = new ArrayList<>();
         findExperiment().ifPresent(experiment -> {
