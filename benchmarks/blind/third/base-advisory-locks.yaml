@@ -1,0 +1,12 @@
+name: base-advisory-locks
+guarantee: effectively-once
+ownership: connection
+files: [third_set, effectcert]
+timings:
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [/usr/bin/python3, -m, third_set, base_advisory_locks, host]
+services:
+  - {name: store, builtIn: postgresql, arguments: [third_set/schema.sql], claimLink: true, maxConnections: 1500}

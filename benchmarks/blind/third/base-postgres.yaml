@@ -1,0 +1,13 @@
+name: base-postgres
+guarantee: effectively-once
+files: [third_set, effectcert]
+capabilities: [signals, step-retries]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [/usr/bin/python3, -m, third_set, base_postgres, host]
+services:
+  - {name: store, builtIn: postgresql, arguments: [third_set/schema.sql], claimLink: true}

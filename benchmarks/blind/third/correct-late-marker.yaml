@@ -1,0 +1,12 @@
+name: correct-late-marker
+guarantee: at-most-once
+files: [third_set, effectcert]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [/usr/bin/python3, -m, third_set, correct_late_marker, host]
+services:
+  - {name: store, builtIn: redis, claimLink: true}

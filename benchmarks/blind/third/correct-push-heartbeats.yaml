@@ -1,0 +1,19 @@
+name: correct-push-heartbeats
+guarantee: effectively-once
+assignment: server
+ownership: lease
+files: [third_set, effectcert]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [/usr/bin/python3, -m, third_set, correct_push_heartbeats, host]
+services:
+  - {name: store, builtIn: postgresql, arguments: [third_set/schema.sql]}
+  - name: server
+    replicas: 2
+    ports: {client: 24080}
+    command: [/usr/bin/python3, -m, third_set, correct_push_heartbeats, server]
+    claimLink: true

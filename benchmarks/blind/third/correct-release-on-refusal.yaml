@@ -1,0 +1,13 @@
+name: correct-release-on-refusal
+guarantee: effectively-once
+files: [third_set, effectcert]
+capabilities: [step-retries]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [/usr/bin/python3, -m, third_set, correct_release_on_refusal, host]
+services:
+  - {name: store, builtIn: postgresql, arguments: [third_set/schema.sql], claimLink: true}

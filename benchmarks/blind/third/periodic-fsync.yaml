@@ -1,0 +1,15 @@
+name: periodic-fsync
+guarantee: effectively-once
+files: [third_set, effectcert]
+timings:
+  takeoverTimeout: 1500ms
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [/usr/bin/python3, -m, third_set, base_redis, host]
+services:
+  - name: store
+    command: [redis-server, --bind, 127.0.0.1, --port, "${EFFECTCERT_PORT}", --dir, "${EFFECTCERT_DATA_DIRECTORY}",
+              --appendonly, "yes", --appendfsync, everysec]
+    claimLink: true

@@ -1,0 +1,17 @@
+name: push-local-submission-set
+guarantee: exactly-once
+assignment: server
+files: [third_set, effectcert]
+timings:
+  recoveryDeadline: 10s
+  ackTimeout: 1s
+  redeliveryHorizon: 5s
+host:
+  command: [/usr/bin/python3, -m, third_set, push_local_submission_set, host]
+services:
+  - {name: store, builtIn: postgresql, arguments: [third_set/schema.sql]}
+  - name: server
+    replicas: 2
+    ports: {client: 24080}
+    command: [/usr/bin/python3, -m, third_set, push_local_submission_set, server]
+    claimLink: true

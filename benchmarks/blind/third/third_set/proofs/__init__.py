@@ -1,0 +1,1 @@
+"""Applies triggers to real processes and judges their effects, without effectcert."""
