@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.plan.Link;
 import dev.effectcert.plan.NodeId;
-import dev.effectcert.transport.Network;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -29,7 +28,7 @@ class MemberLinksTest {
     private final MemberLinks links = new MemberLinks();
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
     private final ConnectionBudget.Account account = ConnectionBudget.PROCESS.openAccount(1, _ -> {});
-    private final LoopbackSockets sockets = new LoopbackSockets(Network.MACHINE, account);
+    private final LoopbackSockets sockets = new LoopbackSockets(account);
     private final List<Socket> openSockets = new ArrayList<>();
     private final CountDownLatch heldData = new CountDownLatch(1);
 
