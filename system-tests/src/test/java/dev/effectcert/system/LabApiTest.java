@@ -3,6 +3,7 @@ package dev.effectcert.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.BuildHistory;
 import dev.effectcert.lab.api.ClientConfig;
@@ -166,7 +167,11 @@ class LabApiTest {
         Files.write(log, new byte[logContent.length]);
         assertThat(runAs("admin", "lab purge fetched", 1)).contains(log.getFileName() + " is missing, or differs");
         Files.write(log, logContent);
-        assertThat(countStreamFiles(runId)).isEqualTo(3);
+        assertThat(countStreamFiles(runId))
+                .isEqualTo(3
+                        * Bundle.open(directory.resolve("fetched/evidence"))
+                                .listTasks()
+                                .size());
 
         runAs("admin", "lab purge fetched", 0);
         runAs("admin", "lab purge fetched", 0);

@@ -27,6 +27,7 @@ final class ProgressReporter {
     private Progress.Counts mainCounts = RunProgress.STARTING.counts();
     private Progress.Counts totals = RunProgress.STARTING.counts();
     private @Nullable Finding violation;
+    private int nextPhaseIndex;
     private boolean isPublished;
 
     ProgressReporter(Plan plan, Consumer<RunProgress> listener) {
@@ -59,6 +60,9 @@ final class ProgressReporter {
                 mainCounts.completedWorkflows(),
                 items.experiments());
         Phase phase = selectPhase(run, leased, mainStatuses, items);
+        if (!mainStatuses.isEmpty()) {
+            reportSkippedPhases(phase);
+        }
         Duration quietRemaining = phase == Phase.QUIET ? computeRemainingQuiet(leased, statuses) : null;
         Duration remaining = estimator
                 .estimateRemainingTime(phase, totals, System.nanoTime())
@@ -82,6 +86,15 @@ final class ProgressReporter {
     void reportPublished(Outcome outcome) {
         isPublished = true;
         listener.accept(RunProgress.createPublished(totals, outcome));
+    }
+
+    /** A phase can end between two polls or two coordinators, and a log should still show each. */
+    private void reportSkippedPhases(Phase current) {
+        int currentIndex = Phase.SEQUENCE.indexOf(current);
+        for (int index = nextPhaseIndex; index < currentIndex; index++) {
+            reportStage(Json.MAPPER.convertValue(Phase.SEQUENCE.get(index), String.class));
+        }
+        nextPhaseIndex = currentIndex + 1;
     }
 
     /** Returns the phase of the main work. Once that has ended, the healing phase lasts as long as the cells have work. */
