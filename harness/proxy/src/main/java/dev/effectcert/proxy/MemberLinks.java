@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemberLinks {
     private final Map<Connection, LinkPolicy> policies = new ConcurrentHashMap<>();
     private final Set<Hold> holds = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasLinkedMembers;
     private volatile @Nullable WorkflowLockstep lockstep;
     private volatile Function<Link, ConnectionObserver> observerFactory = _ -> ConnectionObserver.NONE;
 
@@ -81,6 +82,11 @@ public final class MemberLinks {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns whether any member has ever connected to another. */
+    public boolean hasLinkedMembers() {
+        return hasLinkedMembers;
+    }
+
     /** The source of {@code link} is a member. */
     Connection addConnection(SocketChannel client, Link link) {
         LinkPolicy policy = new LinkPolicy(link, client.eventLoop());
@@ -88,6 +94,9 @@ public final class MemberLinks {
         ConnectionObserver observer = connectsMembers(link) ? createObserver(link) : ConnectionObserver.NONE;
         Connection connection = new Connection(policy, Framer.NONE, observer);
         policies.put(connection, policy);
+        if (connectsMembers(link)) {
+            hasLinkedMembers = true;
+        }
         connection.attachClient(new ChannelSocket(client));
         return connection;
     }

@@ -115,7 +115,8 @@ final class Exclusions {
                             : "A race of the members: no two were seen to work on one workflow together. The proven races were between the hosts' submissions.");
         }
         if (manifest.hasSeveralMembers()) {
-            exclusions.add("Faults of two members at once, a second failover, and a change of the membership.");
+            exclusions.add(
+                    "Faults of two members at once, a second failover, one that takes over a minute or needs an operator, and a change of the membership.");
         } else if (!manifest.services().isEmpty()) {
             exclusions.add("A failover of the store: the manifest declares only one process for it.");
         }

@@ -128,7 +128,7 @@ final class AttemptEvaluator {
         ActionKind action = experiment.injections().get(index).action();
         Status status = evaluateProof(getProofType(action), sincePoint);
         // Its first fault is the hold, which finds no traffic if the members have no link. The crash follows.
-        return action == ActionKind.CRASH_UNREPLICATED_MEMBER && status == Status.LANDED
+        return action.crashesAfterHold() && status == Status.LANDED
                 ? evaluateProof(FaultDeclared.class, sincePoint)
                 : status;
     }
@@ -170,6 +170,7 @@ final class AttemptEvaluator {
                     ISOLATE_MEMBER,
                     HOLD_MEMBER_LINKS,
                     CRASH_UNREPLICATED_MEMBER,
+                    FAIL_OVER_UNREPLICATED_MEMBER,
                     WITHHOLD_ACK -> FaultDeclared.class;
             case ANSWER_UNAVAILABLE, ANSWER_TOO_MANY_REQUESTS, CLOSE_RECEIVER_CONNECTION, EXHAUST_RETRIES ->
                 AttemptRefused.class;

@@ -52,9 +52,17 @@ public final class Actions {
             case CRASH_SERVICES -> new ProcessFault(cell.crashServices(step));
             case CRASH_MEMBER -> MemberFaults.applyToMember(Fault.Kind.CRASH, injection, context);
             case PAUSE_MEMBER -> MemberFaults.applyToMember(Fault.Kind.PAUSE, injection, context);
-            case ISOLATE_MEMBER -> MemberFaults.applyToMember(Fault.Kind.PARTITION, injection, context);
-            case HOLD_MEMBER_LINKS -> MemberFaults.holdLinks(context);
-            case CRASH_UNREPLICATED_MEMBER -> new CrashUnreplicatedMember(context);
+            case ISOLATE_MEMBER ->
+                MemberFaults.requireLinks(
+                        cell, () -> MemberFaults.applyToMember(Fault.Kind.PARTITION, injection, context));
+            case HOLD_MEMBER_LINKS -> MemberFaults.requireLinks(cell, () -> MemberFaults.holdLinks(context));
+            case CRASH_UNREPLICATED_MEMBER ->
+                MemberFaults.requireLinks(cell, () -> new CrashUnreplicatedMember(context, Duration.ZERO));
+            case FAIL_OVER_UNREPLICATED_MEMBER ->
+                MemberFaults.requireLinks(
+                        cell,
+                        () -> new CrashUnreplicatedMember(
+                                context, context.times().getRetryTimeout()));
             case ANSWER_UNAVAILABLE -> new RefuseAttempt(context, Refusal.UNAVAILABLE);
             case ANSWER_TOO_MANY_REQUESTS -> new RefuseAttempt(context, Refusal.TOO_MANY_REQUESTS);
             case CLOSE_RECEIVER_CONNECTION -> new RefuseAttempt(context, Refusal.CONNECTION_CLOSED);

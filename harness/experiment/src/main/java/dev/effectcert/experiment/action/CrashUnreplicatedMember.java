@@ -3,6 +3,9 @@ package dev.effectcert.experiment.action;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +14,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class CrashUnreplicatedMember implements Action {
     private final ActionContext context;
+    private final Duration failoverTimeout;
     private final Action hold;
     private @Nullable Crash crash;
 
-    private record Crash(Action action, Stopwatch age) {}
+    private record Crash(List<NodeId> servingMembers, Action action, Stopwatch age) {}
 
-    CrashUnreplicatedMember(ActionContext context) {
+    /** After {@code recoveryDeadline}, the member stays down until another serves a host, or until {@code failoverTimeout}. */
+    CrashUnreplicatedMember(ActionContext context, Duration failoverTimeout) {
+        this.failoverTimeout = failoverTimeout;
         this.context = context;
         hold = MemberFaults.holdLinks(context);
     }
@@ -36,12 +42,25 @@ final class CrashUnreplicatedMember implements Action {
         if (crash == null) {
             NodeId member = context.cell().getServingMember(context.getHost());
             crash = new Crash(
+                    listServingMembers(),
                     new ProcessFault(context.cell().injectMemberFault(Fault.Kind.CRASH, member, context.getStep())),
                     context.startStopwatch());
         }
         return crash.action().confirmAction() != Status.PENDING
                 && hold.healAction()
-                && crash.age().hasReached(context.times().getHoldTimeout())
+                && isDowntimeOver(crash)
                 && crash.action().healAction();
+    }
+
+    private boolean isDowntimeOver(Crash crash) {
+        return crash.age().hasReached(context.times().getHoldTimeout())
+                && (crash.age().hasReached(failoverTimeout)
+                        || !crash.servingMembers().equals(listServingMembers()));
+    }
+
+    private List<NodeId> listServingMembers() {
+        return IntStream.range(0, context.cell().getHostCount())
+                .mapToObj(context.cell()::getServingMember)
+                .toList();
     }
 }

@@ -77,6 +77,9 @@ public interface Cell {
     /** Returns the member whose link with {@code host} last carried a workflow's id. */
     NodeId getServingMember(int host);
 
+    /** Returns whether any member has ever connected to another. */
+    boolean hasMemberLinks();
+
     /** Crashes, pauses or isolates {@code member}. If it is null, a partition holds the links between all members. */
     CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step);
 

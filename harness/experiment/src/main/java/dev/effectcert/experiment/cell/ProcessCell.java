@@ -293,6 +293,11 @@ final class ProcessCell implements Cell, AutoCloseable {
     }
 
     @Override
+    public boolean hasMemberLinks() {
+        return deployment.getMembers().links().hasLinkedMembers();
+    }
+
+    @Override
     public CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
         return faults.applyMemberFault(kind, member, step);
     }

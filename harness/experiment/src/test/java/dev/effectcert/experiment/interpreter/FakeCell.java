@@ -90,6 +90,8 @@ final class FakeCell implements Cell, Interception {
     int connectionCount = 2;
     boolean isFaultReverted = true;
     boolean isCompleted;
+    boolean hasMemberLinks = true;
+    NodeId servingMember = NodeId.ofMember("store", 0);
     Rejectability rejectability = Rejectability.REJECTABLE;
     private long messageCount;
 
@@ -391,12 +393,17 @@ final class FakeCell implements Cell, Interception {
 
     @Override
     public NodeId getServingMember(int host) {
-        return NodeId.ofMember("store", 0);
+        return servingMember;
     }
 
     @Override
     public MemberLockstep startMemberLockstep(CellWorkflow workflow) {
         return lockstep;
+    }
+
+    @Override
+    public boolean hasMemberLinks() {
+        return hasMemberLinks;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.effectcert.experiment.interpreter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberActionsTest {
     private static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
@@ -41,6 +43,31 @@ class MemberActionsTest {
         cell.enterGate(1, 0);
 
         assertThat(cell.calls).contains("CRASH of member 2");
+    }
+
+    @Test
+    void shouldHaveNothingToActOnIfTheMembersHaveNoLink() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.HOLD_MEMBER_LINKS, Release.COMPLETION));
+        cell.hasMemberLinks = false;
+
+        cell.enterGate(1, 0);
+        cell.advanceClock(10);
+
+        assertThat(cell.listEvents(ActionInapplicable.class)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldAwaitASlowFailoverForAMinute(boolean failsOver) {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.FAIL_OVER_UNREPLICATED_MEMBER, Release.AT_ONCE));
+        cell.enterGate(1, 0);
+        cell.advanceClock(50_000);
+        assertThat(cell.calls).contains("CRASH of member 0").doesNotContain("heal CRASH of member 0");
+
+        cell.servingMember = NodeId.ofMember("store", failsOver ? 1 : 0);
+        cell.advanceClock(failsOver ? 10 : 10_100);
+
+        assertThat(cell.calls).contains("heal CRASH of member 0");
     }
 
     @Test

@@ -75,7 +75,12 @@ final class ActionCatalog {
             case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, SKEW_OTHER_CLOCK_AHEAD, JUMP_WALL_CLOCKS, JUMP_ALL_CLOCKS ->
                 false;
             // MemberEnumerator lists these.
-            case CRASH_MEMBER, PAUSE_MEMBER, ISOLATE_MEMBER, HOLD_MEMBER_LINKS, CRASH_UNREPLICATED_MEMBER -> false;
+            case CRASH_MEMBER,
+                    PAUSE_MEMBER,
+                    ISOLATE_MEMBER,
+                    HOLD_MEMBER_LINKS,
+                    CRASH_UNREPLICATED_MEMBER,
+                    FAIL_OVER_UNREPLICATED_MEMBER -> false;
             case FAIL_BODY -> hasRetries && kind == Kind.GATE;
             // CapabilityEnumerator chooses their points.
             case CRASH_ALL_HOSTS, SEND_SIGNAL -> false;

@@ -34,6 +34,8 @@ public enum ActionKind {
     ISOLATE_MEMBER("isolate the serving member from the other members"),
     HOLD_MEMBER_LINKS("hold the links between members"),
     CRASH_UNREPLICATED_MEMBER("crash the serving member, after holding the links between members"),
+    FAIL_OVER_UNREPLICATED_MEMBER(
+            "crash the serving member for up to a minute, after holding the links between members"),
     ANSWER_UNAVAILABLE("answer 503"),
     ANSWER_TOO_MANY_REQUESTS("answer 429"),
     CLOSE_RECEIVER_CONNECTION("close the connection without applying the effect"),
@@ -74,6 +76,11 @@ public enum ActionKind {
             case JUMP_ALL_CLOCKS -> ClockMode.WALL_AND_MONOTONIC;
             default -> ClockMode.REAL;
         };
+    }
+
+    /** Returns whether the action is two faults: a hold of the links between members, and then a crash. */
+    public boolean crashesAfterHold() {
+        return this == CRASH_UNREPLICATED_MEMBER || this == FAIL_OVER_UNREPLICATED_MEMBER;
     }
 
     public boolean isClockJump() {

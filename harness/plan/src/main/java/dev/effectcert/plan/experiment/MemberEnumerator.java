@@ -42,7 +42,8 @@ final class MemberEnumerator {
                                 .map(fault -> createExperiment(TWO_STEPS, fault)),
                         NodeId.listMembers(manifest).stream().flatMap(MemberEnumerator::streamNamedFaults),
                         streamTakeovers(manifest),
-                        streamStalePrimaries())
+                        streamStalePrimaries(),
+                        Stream.of(createSlowFailover()))
                 .flatMap(experiments -> experiments)
                 .toList();
     }
@@ -77,6 +78,12 @@ final class MemberEnumerator {
                                 Precondition.SETTLED_STEP,
                                 List.of(new Injection(SECOND_GATE, action, PAST_TIMEOUTS, member)))),
                 Stream.of(createExperiment(TWO_STEPS, new Injection(FIRST_EFFECT, CRASH_MEMBER, AT_ONCE, member))));
+    }
+
+    /** A store whose failover takes longer than the declared {@code recoveryDeadline} must not pass for lack of one. */
+    private static Experiment createSlowFailover() {
+        Injection failover = new Injection(SECOND_GATE, ActionKind.FAIL_OVER_UNREPLICATED_MEMBER, COMPLETION);
+        return new Experiment(TWO_STEPS, Precondition.SETTLED_STEP, List.of(failover));
     }
 
     /** A successor that reads from a lagging replica misses a claim, or the checkpoint of a settled step. */

@@ -63,6 +63,7 @@ class EnumeratorTest {
                         ActionKind.ISOLATE_MEMBER,
                         ActionKind.HOLD_MEMBER_LINKS,
                         ActionKind.CRASH_UNREPLICATED_MEMBER,
+                        ActionKind.FAIL_OVER_UNREPLICATED_MEMBER,
                         ActionKind.SUBMIT_TO_OTHER_HOST,
                         ActionKind.JUMP_WALL_CLOCKS,
                         ActionKind.JUMP_ALL_CLOCKS)));

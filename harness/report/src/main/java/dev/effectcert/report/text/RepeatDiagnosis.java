@@ -81,7 +81,11 @@ final class RepeatDiagnosis {
     private Optional<LikelyCause> explainByMemberFault() {
         return injections.stream()
                 .flatMap(injection -> switch (injection.action()) {
-                    case CRASH_MEMBER, PAUSE_MEMBER, ISOLATE_MEMBER, CRASH_UNREPLICATED_MEMBER ->
+                    case CRASH_MEMBER,
+                            PAUSE_MEMBER,
+                            ISOLATE_MEMBER,
+                            CRASH_UNREPLICATED_MEMBER,
+                            FAIL_OVER_UNREPLICATED_MEMBER ->
                         history.hasChangedMember() ? Stream.of(LikelyCause.FAILOVER_LOST_WRITE) : Stream.empty();
                     case HOLD_MEMBER_LINKS ->
                         history.hasChangedMember() ? Stream.of(LikelyCause.LAGGING_REPLICA_READ) : Stream.empty();

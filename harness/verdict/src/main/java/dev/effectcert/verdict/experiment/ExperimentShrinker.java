@@ -36,6 +36,7 @@ public final class ExperimentShrinker {
                                     HOLD_STEP_ON_EVERY_HOST,
                                     CRASH_SERVICES,
                                     CRASH_UNREPLICATED_MEMBER,
+                                    FAIL_OVER_UNREPLICATED_MEMBER,
                                     FAIL_BODY -> 3;
                             default -> 2;
                         })
