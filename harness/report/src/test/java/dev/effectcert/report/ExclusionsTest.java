@@ -25,7 +25,7 @@ class ExclusionsTest {
         verdict.withObject("coverage")
                 .putPOJO(
                         "experiments",
-                        new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, 0, false, false, true, clockFaults));
+                        new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, 0, false, false, true, clockFaults, null));
         ObjectNode run =
                 Json.MAPPER.valueToTree(RunOutput.openEvidence(directory).getRun());
         run.withObject("manifest").withObject("timings").put("clockSkewTolerance", tolerance);

@@ -229,8 +229,8 @@ class RunOutputTest {
                                 null,
                                 List.of(
                                         new Coverage.ClockFault(ActionKind.SKEW_CLOCK_AHEAD, 1, null),
-                                        new Coverage.ClockFault(
-                                                ActionKind.JUMP_WALL_CLOCKS, 0, "the store is static"))));
+                                        new Coverage.ClockFault(ActionKind.JUMP_WALL_CLOCKS, 0, "the store is static")),
+                                null));
 
         RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);
 

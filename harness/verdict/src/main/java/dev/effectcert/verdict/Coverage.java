@@ -63,6 +63,7 @@ public record Coverage(
      * @param workflowHidden whether no message of a traced workflow contained its id
      * @param dispatchDiffers whether a dispatched claim sent a request that no traced claim did
      * @param drainUntested true if each host that was stopped gracefully at a gate exited before the gate opened, or else null
+     * @param failovers the cells in which the members changed their roles after a fault; null if there is none
      */
     public record Experiments(
             int cells,
@@ -77,7 +78,8 @@ public record Coverage(
             boolean workflowHidden,
             boolean dispatchDiffers,
             @Nullable Boolean drainUntested,
-            List<ClockFault> clockFaults) {}
+            List<ClockFault> clockFaults,
+            @Nullable Integer failovers) {}
 
     /**
      * The experiments with one kind of clock fault.

@@ -31,6 +31,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.MemberEvent.FailoverObserved;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.Sender;
@@ -75,7 +76,7 @@ class ExperimentJudgeTest {
         assertThat(verdict.coverage().experiments())
                 .usingRecursiveComparison()
                 .ignoringFields("clockFaults")
-                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, null, 0, false, false, null, List.of()));
+                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, null, 0, false, false, null, List.of(), null));
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
     }
 
@@ -85,6 +86,14 @@ class ExperimentJudgeTest {
         stopHost(exitsAtGate);
 
         assertThat(history.judgeRun().coverage().experiments().drainUntested()).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldCountTheCellsThatHaveFailedOver() {
+        stopHost(/* exitsAtGate= */ true);
+        cell.addEvents(new FailoverObserved());
+
+        assertThat(history.judgeRun().coverage().experiments().failovers()).isEqualTo(1);
     }
 
     /** An engine with a broken drain leaves these records if its adapter never calls it, and so does a crash-only engine. */

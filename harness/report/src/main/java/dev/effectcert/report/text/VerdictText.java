@@ -76,14 +76,15 @@ public final class VerdictText {
 
     public static String describeExperiments(Coverage.Experiments experiments) {
         return "%s of %s required experiments landed and %s had nothing to act on; %s optional ones landed and %s did not; %s discarded; %s"
-                .formatted(
-                        Formats.formatCount(experiments.requiredLanded()),
-                        Formats.formatCount(experiments.required()),
-                        Formats.formatCount(experiments.requiredInapplicable()),
-                        Formats.formatCount(experiments.optionalLanded()),
-                        Formats.formatCount(experiments.optionalNotLanded()),
-                        Formats.formatQuantity(experiments.discardedAttempts(), "attempt"),
-                        Formats.formatQuantity(experiments.cells(), "cell"));
+                        .formatted(
+                                Formats.formatCount(experiments.requiredLanded()),
+                                Formats.formatCount(experiments.required()),
+                                Formats.formatCount(experiments.requiredInapplicable()),
+                                Formats.formatCount(experiments.optionalLanded()),
+                                Formats.formatCount(experiments.optionalNotLanded()),
+                                Formats.formatQuantity(experiments.discardedAttempts(), "attempt"),
+                                Formats.formatQuantity(experiments.cells(), "cell"))
+                + (experiments.failovers() == null ? "" : ", of which " + experiments.failovers() + " failed over");
     }
 
     public static String describeStalls(Verdict.LabStalls stalls) {

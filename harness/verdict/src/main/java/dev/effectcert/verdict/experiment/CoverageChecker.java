@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.event.MemberEvent.FailoverObserved;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.ProfileStrength;
@@ -286,7 +287,10 @@ final class CoverageChecker {
                 traces.stream().anyMatch(trace -> !trace.workflowVisible()),
                 traces.stream().anyMatch(Trace::dispatchDiffers),
                 DrainCoverage.isDrainUntested(results) ? true : null,
-                ClockCoverage.listClockFaults(results));
+                ClockCoverage.listClockFaults(results),
+                eventsByType.containsKey(FailoverObserved.class)
+                        ? listEvents(FailoverObserved.class).size()
+                        : null);
     }
 
     private <E extends Event> List<TaskEvent<E>> listEvents(Class<E> type) {

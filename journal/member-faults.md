@@ -1,0 +1,69 @@
+# Faults of single members
+
+## Problem
+
+All services crashed together, and no fault touched a link between them. So no run ever failed over. `unreplicated-completion` and `checkpoint-from-replica-fast-resync` passed,
+although both repeat completed steps in production (B15). A member's exit by itself counted as an outage for every host, so a follower's could explain any repeat.
+
+## Who served the owner
+
+| Option | Why not |
+|---|---|
+| Ask the member for its role | The harness would know the engine |
+| Any member to which the host has a connection | Hosts keep connections to followers and monitors, whose crash would excuse everything |
+| Any member at which a request failed or waited | A driver reconnects to a dead follower, and each refusal is a failed request. Noise would make a pass |
+| The member's link carried any workflow's id | In a sharded store every member serves every host |
+| **It carried this workflow's id, for this host** | Chosen. One record for each host, member and workflow, and two longs in the judge |
+
+Two cases needed more, or engines with two plain services that passed before would have been blocked.
+
+- A database behind a server never talks to a host. It serves if another *service* sends it the id on a connection that the sender opened. A replica dials its primary and only receives ids, so it does not count.
+  A follower that is a service of its own and is dialed by the primary does; that is a limit.
+- A service for heartbeats never sees an id. If it is its service's only member, a request that its crash failed proves that it was in use.
+
+The observation is a second observer on the host's connection, and not a field of `WorkflowNamed`: further records of that kind would have moved the claim bounds.
+
+## Where this differs from the design
+
+The design judges held links between all members as a fault of another member, which leaves only doubt. But a quorum store renews no lease during that hold, and its clients time out sooner than a lease,
+so a correct engine would be blocked. The hold is now a loss unless the workflow advanced during it, which shows that the store did not wait. This is by reasoning and scripted histories; no quorum store was run for it.
+
+## Wrong guesses
+
+- **An isolated primary is a hold for all that it served.** An asynchronous one completes the workflow in milliseconds. The hold would then have excused the successor's late start, and turned a `fail` into `blocked`.
+  An isolation in whose first lease the workflow completed now excuses nothing.
+- **A stale primary is convicted by the completion.** Both variants were `blocked`. The repeating host had named the workflow before its completion, in the harness's own status request, so it might only have been slow.
+  Of three hosts, only the one that neither owned nor reported the workflow is convicted. Dating the claim from the first message of the stale member would misjudge a load-balanced cluster.
+  Two experiments now restart every host when the member returns, and a new process cannot have claimed earlier. Both variants then failed.
+- **A crash excuses until the member is back.** In a load, that covered every later step of a long workflow, on the new primary. It now ends when another member serves that host.
+- **Anchoring the load's faults at 35 to 80% puts them under load.** A load of 500 effects ended 2 s after the first. The load now waits halfway between two anchors until the earlier fault is healed.
+- **`recoveryDeadline` bounds a failover.** Sentinel's default is 30 s, so a manifest with 10 s would pass without one. One experiment keeps the member down for a minute, unless another serves before that.
+- **The example of `init --replicated` was correct.** It read a workflow's status without `WAIT`. That was found by reading, before its first run.
+
+## `checkpoint-from-replica` under the filter `crash the services`
+
+It passed again here: 145 experiments, 75 explained repeats. Its own log shows the defect three times, and the verdict has no finding, so no repeated step was settled.
+A conviction needs the checkpoint of step 0, a lease of health, a crash and an expired lease, all within the 5 s in which Redis resynchronizes. The one sequence that has those parts
+holds two gates past a lease first, and takes over about 10 s after the crash. 0.4.0 hit the window only across two experiments, by chance. So the judge was right on its evidence, and the enumeration had a gap.
+Shortening that sequence would tune it to one store's delay. A new sequence crashes the services and then holds the links between members, which keeps any replica stale for as long as the takeover needs.
+
+## Cells after a failover
+
+| Option | Cost |
+|---|---|
+| A new cell for every member experiment | About 70 cells for Sentinel |
+| Reuse a cell once its links are the same up to the members' names | A store that limits its failovers would pass the later experiments without one |
+| **Retire a cell if a further member serves, or a link stays closed** | Chosen |
+
+On Sentinel this retired 34 cells. The Sentinels' logs show `+switch-master` in 33 of them, and in no other cell. Before cells sealed by themselves, 45 idle BullMQ cells took three cores, and the last experiments ran one at a time.
+A crash of all services can cause a failover too, so it gets the same check.
+
+## The variants
+
+The reference store is not replicated, and stays so. `ReplicatedStore` puts two copies behind statement replication. The backup replays with a lease of zero, and the primary sends only the claims that it granted,
+so both reach the same epochs. Its first version exited on promotion, because closing the store ended its last non-daemon thread.
+
+## Measured
+
+Each row is one run with seed 1 on five cores of a busy machine.
+
