@@ -37,6 +37,9 @@ so a correct engine would be blocked. The hold is now a loss unless the workflow
   Two experiments now restart every host when the member returns, and a new process cannot have claimed earlier. Both variants then failed.
 - **A crash excuses until the member is back.** In a load, that covered every later step of a long workflow, on the new primary. It now ends when another member serves that host.
 - **Anchoring the load's faults at 35 to 80% puts them under load.** A load of 500 effects ended 2 s after the first. The load now waits halfway between two anchors until the earlier fault is healed.
+- **A failover at 80% costs only the steps in flight.** It leaves a stale pool in every host, and its anchor was a long workflow, which the load starts early. In a short load, 95% of the synthetic
+  duplicates then gave `blocked`. It is now at 98%, on a short workflow.
+- **`sessionTimeout` covers a held member.** The correct `session-lock` was `blocked`, with the advice to declare a timeout that its hosts do not have. A hold of the serving member for `takeoverTimeout` now ends the session by itself.
 - **`recoveryDeadline` bounds a failover.** Sentinel's default is 30 s, so a manifest with 10 s would pass without one. One experiment keeps the member down for a minute, unless another serves before that.
 - **The example of `init --replicated` was correct.** It read a workflow's status without `WAIT`. That was found by reading, before its first run.
 

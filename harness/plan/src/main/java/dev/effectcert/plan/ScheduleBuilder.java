@@ -287,16 +287,24 @@ public final class ScheduleBuilder {
         return templates.size();
     }
 
-    /** A failover may be irreversible, so it is the last of these, and the only fault of a member that serves hosts. */
+    /**
+     * A failover may be irreversible, so it comes near the end, and is the only fault of a member that serves hosts. It
+     * leaves stale connections in the hosts' pools, and so doubt about every later step.
+     */
     private void addMemberFaults(List<PlannedWorkflow> workflowsWithoutFault, Duration standbyDuration) {
         Duration failoverDuration = manifest.timings().recoveryDeadline();
         List<MemberFaultTemplate> templates = List.of(
-                new MemberFaultTemplate(Fault.Kind.PARTITION, Fault.Role.STANDBY_MEMBER, 35, standbyDuration),
-                new MemberFaultTemplate(Fault.Kind.PAUSE, Fault.Role.STANDBY_MEMBER, 50, standbyDuration),
-                new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.STANDBY_MEMBER, 65, standbyDuration),
-                new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.MEMBER, 80, failoverDuration));
+                new MemberFaultTemplate(Fault.Kind.PARTITION, Fault.Role.STANDBY_MEMBER, 40, standbyDuration),
+                new MemberFaultTemplate(Fault.Kind.PAUSE, Fault.Role.STANDBY_MEMBER, 60, standbyDuration),
+                new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.STANDBY_MEMBER, 80, standbyDuration),
+                new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.MEMBER, 98, failoverDuration));
+        // The load starts its long workflows ahead of their turn.
+        List<PlannedWorkflow> shortWorkflows = workflowsWithoutFault.stream()
+                .sorted(Comparator.comparingInt(PlannedWorkflow::stepCount))
+                .limit(Math.ceilDiv(workflowsWithoutFault.size(), 2))
+                .toList();
         for (MemberFaultTemplate template : templates) {
-            findServiceAnchor(workflowsWithoutFault, template.progressPercent())
+            findServiceAnchor(shortWorkflows, template.progressPercent())
                     .ifPresent(workflow -> draft.addFault(id -> Fault.createForMembers(
                             id,
                             template.kind(),

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The service "store" has three members, of which the first serves host A. The service "locks" has one. */
@@ -31,7 +32,7 @@ class MemberFaultTest {
     private static final long START_MS = 20;
     private static final long END_MS = 9000;
 
-    private final StepScript script = scriptStep();
+    private StepScript script = scriptStep("lease");
 
     @Test
     void shouldExplainARepeatByTheCrashOfTheServingMember() {
@@ -111,6 +112,15 @@ class MemberFaultTest {
         script.sendEffect(A, "first", 10).sendEffect(B, "second", 3000).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, EXPLAINED_REPEAT", "1, UNJUSTIFIED_REPEAT"})
+    void shouldEndASessionOnlyByAHoldOfItsOwnMember(int memberIndex, Reason expected) {
+        script = scriptStep("connection");
+        injectFault(Fault.Kind.PAUSE, NodeId.ofMember("store", memberIndex));
+
+        repeatStep().assertRepeat(expected);
+    }
+
     @Test
     void shouldExplainARepeatByTheCrashOfAServiceBehindTheServingMember() {
         serveWorkflow(PRIMARY, LOCKS);
@@ -167,12 +177,13 @@ class MemberFaultTest {
                 .assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
-    private static StepScript scriptStep() {
+    private static StepScript scriptStep(String ownership) {
         ObjectNode fields =
                 Json.MAPPER.valueToTree(Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT));
         ObjectNode store = (ObjectNode) fields.at("/services/0");
         fields.withArray("services").add(store.deepCopy().put("name", "locks"));
         store.put("replicas", 3);
+        fields.put("ownership", ownership);
         return History.createWithMemberFaults(Json.MAPPER.convertValue(fields, Manifest.class))
                 .scriptLoadStep(3);
     }

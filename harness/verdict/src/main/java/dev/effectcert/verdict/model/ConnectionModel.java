@@ -13,7 +13,12 @@ import java.util.stream.Stream;
 record ConnectionModel(long sessionNs, long holdNs) implements OwnershipModel {
     @Override
     public Stream<Loss> streamExpiries(Handover handover) {
-        return new ExpiryRule(Rule.SESSION_EXPIRY, sessionNs).streamLosses(handover);
+        // The other members replace one that is held, and the sessions on it, whatever timeout a host's session has.
+        return Stream.concat(
+                new ExpiryRule(Rule.SESSION_EXPIRY, sessionNs).streamLosses(handover),
+                new ExpiryRule(Rule.SESSION_EXPIRY, holdNs)
+                        .streamLosses(handover)
+                        .filter(loss -> loss.cause().kind().hitsMembers()));
     }
 
     @Override
