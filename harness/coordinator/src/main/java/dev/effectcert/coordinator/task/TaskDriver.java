@@ -27,6 +27,7 @@ import java.util.function.Predicate;
 final class TaskDriver {
     static final int LOAD_INDEX = Phase.SEQUENCE.indexOf(Phase.LOAD);
 
+    private final Duration sealTimeout;
     private final Map<Integer, TaskStatus> statuses = new HashMap<>();
     /** The statuses with which the current round of preparation began, or empty outside a round. */
     private Map<Integer, TaskStatus> quietStatuses = Map.of();
@@ -36,8 +37,11 @@ final class TaskDriver {
     private final Map<Integer, Long> progressMarks = new HashMap<>();
     private long lastProgressNs;
     private boolean isLoadWithheld = true;
+    private long lastUnpreparedNs;
 
-    TaskDriver(long nowNs) {
+    TaskDriver(long nowNs, Duration sealTimeout) {
+        this.sealTimeout = sealTimeout;
+        lastUnpreparedNs = nowNs;
         lastProgressNs = nowNs;
     }
 
@@ -72,6 +76,15 @@ final class TaskDriver {
                     Progress.Failure.Kind.HARNESS,
                     "task %d made no progress within %s"
                             .formatted(task.id().number(), Durations.format(stallTimeout))));
+        }
+        if (quietStatuses.isEmpty() && task.state() != TaskRecord.State.SEALING) {
+            lastUnpreparedNs = nowNs;
+        } else if (nowNs - lastUnpreparedNs > sealTimeout.toNanos()) {
+            // A writer moves its records to another shard, so only the seal shows that one has no majority.
+            return task.withFailure(new Progress.Failure(
+                    Progress.Failure.Kind.HARNESS,
+                    "task %d did not close its streams within %s"
+                            .formatted(task.id().number(), Durations.format(sealTimeout))));
         }
         return switch (task.state()) {
             case WORKING -> collectReport(task);

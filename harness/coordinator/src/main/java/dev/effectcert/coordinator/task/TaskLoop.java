@@ -27,6 +27,9 @@ public final class TaskLoop {
     // A cell waits one to two steps between its items.
     public static final Duration STEP_INTERVAL = Duration.ofMillis(100);
 
+    // Each of the two phases can wait for a member that is silent for nearly a whole lease.
+    private static final int LEASE_TIMEOUTS_PER_SEAL = 2;
+
     private static final int STEPS_PER_IDLE_SYNC = 5;
     // A longer step shows a pause of this process or of the registry, in which no agent was asked anything.
     private static final long MAX_COUNTED_STEP_NS = Duration.ofMillis(750).toNanos();
@@ -182,7 +185,8 @@ public final class TaskLoop {
     }
 
     private TaskDriver getDriver(TaskRecord task) {
-        return drivers.computeIfAbsent(task.id(), _ -> new TaskDriver(activeNs));
+        return drivers.computeIfAbsent(
+                task.id(), _ -> new TaskDriver(activeNs, leaseTimeout.multipliedBy(LEASE_TIMEOUTS_PER_SEAL)));
     }
 
     private List<Runnable> listCalls() {

@@ -21,7 +21,7 @@ class TaskDriverTest {
                     List.of())
             .withItem(new WorkItem("main", 2));
 
-    private final TaskDriver driver = new TaskDriver(0);
+    private final TaskDriver driver = new TaskDriver(0, Duration.ofSeconds(1));
 
     /** Such a member may have held its requests since the aborted round, while the other one had activity. */
     @Test
@@ -50,6 +50,18 @@ class TaskDriverTest {
         acceptStatus(1, 50, TaskStatus.Stage.PREPARED, 6);
 
         assertThat(advanceTask(51)).isEqualTo(TaskOrder.Goal.DRAIN);
+    }
+
+    @Test
+    void shouldEndATaskThatCannotCloseItsStreams() {
+        TaskRecord sealing = TASK.withState(TaskRecord.State.SEALING);
+        Duration stallTimeout = Duration.ofHours(1);
+
+        assertThat(driver.advanceTask(sealing, 1, 1_000_000_000, stallTimeout)).isEqualTo(sealing);
+        assertThat(driver.advanceTask(sealing, 2, 1_000_000_001, stallTimeout)
+                        .failure()
+                        .message())
+                .contains("did not close its streams");
     }
 
     private void acceptStatus(int memberIndex, long sequence, TaskStatus.Stage stage, long activityCount) {
