@@ -30,7 +30,10 @@ def _has_landed(attempt: ExperimentAttempt) -> bool:
 
 def _had_nothing_to_act_on(attempt: ExperimentAttempt) -> bool:
     return attempt.has_ended and bool(
-        attempt.find_records("ActionInapplicable") or attempt.find_values("FaultSkipped", "fault", "not-confirmed")
+        attempt.find_records("ActionInapplicable")
+        # No run of the audit certifies, so each may leave out a loss of power.
+        or attempt.find_records("PowerLossUnavailable")
+        or attempt.find_values("FaultSkipped", "fault", "not-confirmed")
     )
 
 

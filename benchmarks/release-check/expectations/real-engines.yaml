@@ -6,6 +6,7 @@ engines:
   - {engine: ../../engines/bullmq/sentinel.yaml, outcome: fail, experiment: ../../engines/variants/selftest/experiments/crash-unreplicated-member.json}
   - {engine: ../../engines/quartz/default-locking.yaml, outcome: fail, profile: ../../engines/variants/selftest/profiles/short-load.yaml}
   - {engine: ../../engines/db-scheduler/prefetch.yaml, outcome: fail, experiment: experiments/occupied-workers.json}
+  - {engine: ../../engines/db-scheduler/asynchronous-commit.yaml, outcome: fail, experiment: ../../engines/variants/selftest/experiments/held-syncs.json}
   - {engine: ../../engines/db-scheduler/default-polling.yaml, outcome: fail, profile: profiles/delayed-messages.yaml}
   - {engine: ../../target/release-pairs/bullmq-4.12.7/engine.yaml, outcome: fail, scenarios: [stop/after-claim]}
   - {engine: ../../target/release-pairs/bullmq-4.18.3/engine.yaml, outcome: fail, profile: profiles/delayed-messages.yaml}
@@ -17,6 +18,7 @@ engines:
   - {engine: ../../target/release-pairs/db-scheduler-12.0.0/engine.yaml, outcome: pass, scenarios: [stop/after-claim, pause/after-claim]}
   - {engine: ../../engines/pg-boss/engine.yaml, outcome: pass, experiment: experiments/slow-successor.json}
   - {engine: ../../engines/db-scheduler/engine.yaml, outcome: pass, experiment: experiments/occupied-workers.json}
+  - {engine: ../../engines/db-scheduler/engine.yaml, outcome: pass, experiment: ../../engines/variants/selftest/experiments/held-syncs.json}
   - {engine: ../../engines/dbos/engine.yaml, outcome: pass, scenarios: [rival-restart, pause/after-claim]}
   - {engine: ../../engines/quartz/engine.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored]}
   - {engine: ../../engines/temporal/engine.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored]}

@@ -53,7 +53,7 @@ class VariantReplayTest {
     @ParameterizedTest
     @MethodSource("listVariants")
     void shouldGiveExpectedVerdictWithFindingsThatMatchGroundTruth(String variant) throws Exception {
-        assumeFalse(stderr.contains("Skipping " + variant + ","), "libfaketime is not installed");
+        assumeFalse(stderr.contains("Skipping " + variant + ","), "this machine lacks libfaketime or FUSE");
         List<JsonNode> variantTrials = trials.valueStream()
                 .filter(trial -> trial.at("/expected/engine").asText().equals("reference:" + variant))
                 .toList();

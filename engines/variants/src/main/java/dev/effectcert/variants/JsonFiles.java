@@ -6,11 +6,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** Files in a host's data directory, which survive SIGKILL whole or not at all. */
+/** Files in a host's data directory, which survive a loss of power whole or not at all. */
 final class JsonFiles {
     private static final String SUFFIX = ".json";
 
@@ -27,7 +28,11 @@ final class JsonFiles {
     static void writeValue(Path file, Record value) {
         try {
             Path temporaryFile = file.resolveSibling(UUID.randomUUID() + ".tmp");
-            Files.move(Files.write(temporaryFile, Json.encode(value)), file, StandardCopyOption.ATOMIC_MOVE);
+            Files.move(
+                    Files.write(
+                            temporaryFile, Json.encode(value), StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC),
+                    file,
+                    StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -29,6 +29,7 @@ final class CellWork implements TaskWork {
     private static final Duration MIN_RECORDED_DELAY = DELAY_RECORD_PERIOD.dividedBy(10);
 
     private final RunContext context;
+    private final Workspace workspace;
     private final CellLosses losses;
     private final SupervisedCell cell;
     private final JobRunner runner;
@@ -39,6 +40,7 @@ final class CellWork implements TaskWork {
 
     CellWork(RunContext context, CellWorkspace workspace, CellCapacity.CellTask usage, CellLosses losses) {
         this.context = context;
+        this.workspace = workspace.getWorkspace();
         this.usage = usage;
         this.losses = losses;
         PhaseRunner.recordMonitoring(context);
@@ -122,7 +124,8 @@ final class CellWork implements TaskWork {
     }
 
     private void startCell(Job job) {
-        isSpecial = losses.isKindAvailable(job.getCellKind()) && cell.enableKindOf(job);
+        isSpecial =
+                losses.isKindAvailable(job.getCellKind()) && cell.enableKindOf(job, workspace::findPowerLossFailure);
         if (!runner.startCell() && isSpecial) {
             losses.markKindUnavailable(job.getCellKind());
         }

@@ -12,6 +12,7 @@ import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.TunnelServer;
+import dev.effectcert.supervisor.engine.PowerLossProbe;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ final class MainWork implements TaskWork {
     private static final List<Phase> PHASES = Phase.SEQUENCE.subList(0, Phase.SEQUENCE.indexOf(Phase.QUIET));
 
     private final RunContext context;
+    private final Workspace workspace;
     private final TunnelServer tunnels;
     private final CellCapacity.MainTask usage;
     private final Deployment deployment;
@@ -32,6 +34,7 @@ final class MainWork implements TaskWork {
 
     MainWork(RunContext context, RunHooks hooks, Workspace workspace, AgentServices agent, Duration outageTimeout) {
         this.context = context;
+        this.workspace = workspace;
         tunnels = agent.tunnels();
         deployment = context.createMainDeployment(workspace.getDirectory(), workspace.getSandbox());
         proxy = context.openProxy(deployment, agent.client(), outageTimeout);
@@ -43,6 +46,7 @@ final class MainWork implements TaskWork {
 
     @Override
     public WorkReport runItem(WorkItem item) {
+        requirePowerLossSupport();
         for (Phase phase : PHASES) {
             // A single member has no other to wait for. The coordinator still says when its machine is free for the
             // load.
@@ -109,6 +113,17 @@ final class MainWork implements TaskWork {
         tunnels.unregister(context.share().run().runId());
         try (proxy) {
             deployment.close();
+        }
+    }
+
+    /** The judge would end such a run as {@code runner_blocked}, after all its work. */
+    private void requirePowerLossSupport() {
+        if (context.plan().isCertifying()) {
+            workspace.findPowerLossFailure().ifPresent(failure -> {
+                throw new IllegalStateException(
+                        "a certifying run needs a loss of power, which this agent cannot stage: %s. %s"
+                                .formatted(failure, PowerLossProbe.REQUIREMENTS));
+            });
         }
     }
 

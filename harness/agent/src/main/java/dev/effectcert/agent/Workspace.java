@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.supervisor.engine.DiskProbe;
 import dev.effectcert.supervisor.engine.EventLoopProbe;
+import dev.effectcert.supervisor.engine.PowerLossProbe;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.supervisor.sandbox.Sandbox;
@@ -17,6 +18,7 @@ import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -33,6 +35,7 @@ final class Workspace implements Recorder, AutoCloseable {
     private static final int HOST_EVENT_LOOP_COUNT = 8;
 
     private final Path root;
+    private final PowerLossProbe powerLossProbe;
     private final RunDirectory directory;
     private final Sandbox sandbox;
     private final Vertx vertx;
@@ -44,6 +47,7 @@ final class Workspace implements Recorder, AutoCloseable {
         this.root = root;
         directory = new RunDirectory(root);
         sandbox = directory.openSandbox(isolation, buildDirectory, plan.getManifest(), hostCount);
+        powerLossProbe = new PowerLossProbe(buildDirectory, directory, sandbox);
         vertx = VertxRuntime.createVertxForAliases(HOST_EVENT_LOOP_COUNT);
         directory.getPrograms().setListener(this::recordEvent);
         sandbox.startMonitor(this::stopAtLimit, cause -> failTasks(String.valueOf(cause.getMessage())));
@@ -72,6 +76,11 @@ final class Workspace implements Recorder, AutoCloseable {
 
     Vertx getVertx() {
         return vertx;
+    }
+
+    /** Returns why this agent cannot stage a loss of power, if so. Blocks. */
+    Optional<String> findPowerLossFailure() {
+        return powerLossProbe.findFailure();
     }
 
     boolean hasFailed() {

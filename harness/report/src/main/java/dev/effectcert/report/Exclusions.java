@@ -25,7 +25,7 @@ final class Exclusions {
     /** The kinds of fault that no run stages. */
     private static final List<String> UNSTAGED_FAULTS = List.of(
             "Errors that a store returns in another protocol than those of PostgreSQL, Redis, HTTP and gRPC.",
-            "Loss of power: a crash keeps the writes that were not synced.",
+            "A loss of power that tears a write, or that undoes the creation, renaming or deletion of a file.",
             "An upgrade, in which two versions of the engine meet.");
 
     private Exclusions() {}
@@ -91,6 +91,12 @@ final class Exclusions {
                     .formatted(Formats.formatQuantity(tasks.processFailures().size(), "failure")));
         }
         exclusions.addAll(listClockExclusions(experiments == null ? List.of() : experiments.clockFaults()));
+        Coverage.PowerLoss powerLoss = experiments == null ? null : experiments.powerLoss();
+        if (powerLoss == null || powerLoss.unavailableCause() != null) {
+            exclusions.add("Loss of power: %s."
+                    .formatted(
+                            powerLoss == null ? "the profile has no such experiment" : powerLoss.unavailableCause()));
+        }
         if (manifest.timings().takeoverTimeout() == null) {
             exclusions.add("An owner that resumes after a takeover: the manifest declares no takeoverTimeout.");
         }

@@ -25,7 +25,8 @@ class ExclusionsTest {
         verdict.withObject("coverage")
                 .putPOJO(
                         "experiments",
-                        new Coverage.Experiments(1, 1, 1, 0, 0, 0, 0, 0, 0, false, false, true, clockFaults, null));
+                        new Coverage.Experiments(
+                                1, 1, 1, 0, 0, 0, 0, 0, 0, false, false, true, clockFaults, null, null));
         ObjectNode run =
                 Json.MAPPER.valueToTree(RunOutput.openEvidence(directory).getRun());
         run.withObject("manifest").withObject("timings").put("clockSkewTolerance", tolerance);

@@ -230,6 +230,7 @@ class RunOutputTest {
                                 List.of(
                                         new Coverage.ClockFault(ActionKind.SKEW_CLOCK_AHEAD, 1, null),
                                         new Coverage.ClockFault(ActionKind.JUMP_WALL_CLOCKS, 0, "the store is static")),
+                                null,
                                 null));
 
         RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);

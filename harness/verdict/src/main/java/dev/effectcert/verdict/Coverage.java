@@ -64,6 +64,7 @@ public record Coverage(
      * @param dispatchDiffers whether a dispatched claim sent a request that no traced claim did
      * @param drainUntested true if each host that was stopped gracefully at a gate exited before the gate opened, or else null
      * @param failovers the cells in which the members changed their roles after a fault; null if there is none
+     * @param powerLoss null if the run planned none
      */
     public record Experiments(
             int cells,
@@ -79,7 +80,16 @@ public record Coverage(
             boolean dispatchDiffers,
             @Nullable Boolean drainUntested,
             List<ClockFault> clockFaults,
-            @Nullable Integer failovers) {}
+            @Nullable Integer failovers,
+            @Nullable PowerLoss powerLoss) {}
+
+    /**
+     * The experiments in which each crash was a loss of power.
+     *
+     * @param unavailableCause why an agent could not stage one of them; null if each could
+     */
+    public record PowerLoss(
+            int planned, int landed, @Nullable String unavailableCause) {}
 
     /**
      * The experiments with one kind of clock fault.

@@ -76,7 +76,8 @@ class ExperimentJudgeTest {
         assertThat(verdict.coverage().experiments())
                 .usingRecursiveComparison()
                 .ignoringFields("clockFaults")
-                .isEqualTo(new Coverage.Experiments(2, 1, 1, 0, 0, 0, 0, null, 0, false, false, null, List.of(), null));
+                .isEqualTo(new Coverage.Experiments(
+                        2, 1, 1, 0, 0, 0, 0, null, 0, false, false, null, List.of(), null, null));
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
     }
 

@@ -94,9 +94,13 @@ final class Database implements AutoCloseable {
     }
 
     void syncLog() throws RocksDBException {
+        flushLog(true);
+    }
+
+    void flushLog(boolean syncsFile) throws RocksDBException {
         if (hasUnsyncedWrites) {
             applyPendingWrites();
-            rocks.flushWal(true);
+            rocks.flushWal(syncsFile);
             hasUnsyncedWrites = false;
         }
     }

@@ -133,7 +133,7 @@ public final class StoreServer implements AutoCloseable {
         for (QueuedRequest queued : batch) {
             replies.add(new MessageChannel.Message(queued.id(), table.applyOperation(queued.request())));
         }
-        database.syncLog();
+        database.flushLog(policy.syncsLog());
         for (int index = 0; index < batch.size(); index++) {
             batch.get(index).channel().sendMessage(replies.get(index));
         }

@@ -22,6 +22,7 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.supervisor.clock.Libfaketime;
+import dev.effectcert.supervisor.engine.PowerLossProbe;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Status;
 import java.io.Closeable;
@@ -88,6 +89,12 @@ public final class LocalRun {
             Preflight.checkResources(plan.getProfile(), size, Preflight.measureResources(outputDirectory));
             Preflight.checkClockLibrary(
                     plan.getProfile(), Libfaketime.findLibrary().isPresent());
+            if (plan.getProfile().findExperiments().isPresent()) {
+                Preflight.checkPowerLoss(
+                        plan.getProfile(),
+                        PowerLossProbe.findUnconfinedFailure().orElse(null),
+                        System.err);
+            }
         }
         Optional<InterruptedRun> interrupted = InterruptedRun.findIn(outputDirectory)
                 .filter(found -> found.run().runId().equals(runId));

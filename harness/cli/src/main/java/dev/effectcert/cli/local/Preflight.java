@@ -7,13 +7,16 @@ import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.ProfileStrength;
 import dev.effectcert.supervisor.Machine;
+import dev.effectcert.supervisor.engine.PowerLossProbe;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a local run that cannot fit the machine, before any process starts. The estimates are those of the reference
@@ -53,6 +56,18 @@ final class Preflight {
             throw new EnvironmentException(
                     "profile %s needs libfaketime for its clock faults; install it (apt-get install libfaketime), or use --profile thorough"
                             .formatted(profile.name()));
+        }
+    }
+
+    /** The judge would end a certifying run as {@code runner_blocked}. Any other run goes ahead, and states the omission. */
+    static void checkPowerLoss(Profile profile, @Nullable String failure, PrintStream warnings) {
+        if (failure != null && ProfileStrength.isCertifying(profile)) {
+            throw new EnvironmentException(
+                    "profile %s needs a loss of power, which this machine cannot stage: %s\n%s Or use --profile thorough."
+                            .formatted(profile.name(), failure, PowerLossProbe.REQUIREMENTS));
+        }
+        if (failure != null) {
+            warnings.println("warning: this run does not cover a loss of power: " + failure);
         }
     }
 

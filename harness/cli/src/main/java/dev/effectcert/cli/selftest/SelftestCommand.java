@@ -5,18 +5,22 @@ import dev.effectcert.cli.Installation;
 import dev.effectcert.cli.OutputDirectories;
 import dev.effectcert.coordinator.RunIds;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.supervisor.clock.Libfaketime;
+import dev.effectcert.supervisor.engine.PowerLossProbe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -139,13 +143,17 @@ public final class SelftestCommand implements Callable<Integer> {
     }
 
     private static boolean checkRunnable(Suite suite, Expectation expectation) {
-        boolean isRunnable = Libfaketime.findLibrary().isPresent()
-                || suite.loadExperiment(expectation)
-                        .flatMap(Experiment::findClockAction)
-                        .isEmpty();
-        if (!isRunnable) {
-            System.err.printf("Skipping %s, whose clock fault needs libfaketime%n", expectation.getName());
-        }
-        return isRunnable;
+        Optional<String> need = switch (suite.loadExperiment(expectation)
+                .map(Experiment::selectCellKind)
+                .orElse(CellKind.ORDINARY)) {
+            case ORDINARY -> Optional.empty();
+            case WALL_CLOCK, WALL_AND_MONOTONIC_CLOCK ->
+                Libfaketime.findLibrary().isPresent() ? Optional.empty() : Optional.of("clock fault needs libfaketime");
+            case POWER_LOSS ->
+                Uncheck.get(PowerLossProbe::findUnconfinedFailure)
+                        .map(failure -> "loss of power is impossible: " + failure);
+        };
+        need.ifPresent(text -> System.err.printf("Skipping %s, whose %s%n", expectation.getName(), text));
+        return need.isEmpty();
     }
 }

@@ -1,11 +1,15 @@
 package dev.effectcert.cli.local;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.cli.EnvironmentException;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +42,20 @@ class PreflightTest {
         assertThatThrownBy(() -> Preflight.checkClockLibrary(certification, /* isInstalled= */ false))
                 .isInstanceOf(EnvironmentException.class)
                 .hasMessageContaining("apt-get install libfaketime");
+    }
+
+    @Test
+    void shouldNeedFuseOnlyForACertifyingProfile() {
+        ByteArrayOutputStream warnings = new ByteArrayOutputStream();
+        PrintStream stream = new PrintStream(warnings, true, StandardCharsets.UTF_8);
+        Preflight.checkPowerLoss(Profiles.load(Profiles.CERTIFICATION), null, stream);
+        assertThat(warnings.size()).isZero();
+
+        Preflight.checkPowerLoss(Profiles.load(Profiles.THOROUGH), "no device", stream);
+        assertThat(warnings.toString(StandardCharsets.UTF_8)).contains("does not cover a loss of power: no device");
+        assertThatThrownBy(() -> Preflight.checkPowerLoss(Profiles.load(Profiles.CERTIFICATION), "no device", stream))
+                .isInstanceOf(EnvironmentException.class)
+                .hasMessageContainingAll("no device", "/dev/fuse");
     }
 
     @Test

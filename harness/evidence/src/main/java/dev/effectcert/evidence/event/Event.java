@@ -10,6 +10,7 @@ public sealed interface Event
                 MemberEvent,
                 StoreErrorEvent,
                 PushEvent,
+                PowerEvent,
                 RetiredEvent,
                 WorkflowEvent,
                 RunEvent,

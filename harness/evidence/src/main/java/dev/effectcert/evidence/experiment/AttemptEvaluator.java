@@ -23,6 +23,8 @@ import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
+import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
@@ -95,6 +97,9 @@ final class AttemptEvaluator {
     }
 
     private ExperimentAttempt evaluateInjections() {
+        if (hasEvent(PowerLossUnavailable.class::isInstance)) {
+            return createAttempt(Status.INAPPLICABLE, "the agent could not stage a loss of power");
+        }
         for (int index = 0; index < experiment.injections().size(); index++) {
             Status status = evaluateInjection(index);
             if (status != Status.LANDED) {
@@ -106,7 +111,9 @@ final class AttemptEvaluator {
                 return createAttempt(status, "fault " + (index + 1) + " " + problem);
             }
         }
-        return createAttempt(Status.LANDED, "");
+        return experiment.hasPowerLoss() && !hasEvent(PowerLost.class::isInstance)
+                ? createAttempt(Status.ACTION_NOT_APPLIED, "no power was lost")
+                : createAttempt(Status.LANDED, "");
     }
 
     private Status evaluateInjection(int index) {
@@ -165,6 +172,7 @@ final class AttemptEvaluator {
                     RESTART_OTHER_HOST,
                     CRASH_ALL_HOSTS,
                     CRASH_SERVICES,
+                    CRASH_SYNCING_SERVICES,
                     CRASH_MEMBER,
                     PAUSE_MEMBER,
                     ISOLATE_MEMBER,

@@ -63,6 +63,7 @@ public final class Actions {
                         cell,
                         () -> new CrashUnreplicatedMember(
                                 context, context.times().getRetryTimeout()));
+            case CRASH_SYNCING_SERVICES -> new CrashSyncingServices(context);
             case ANSWER_UNAVAILABLE -> new RefuseAttempt(context, Refusal.UNAVAILABLE);
             case ANSWER_TOO_MANY_REQUESTS -> new RefuseAttempt(context, Refusal.TOO_MANY_REQUESTS);
             case CLOSE_RECEIVER_CONNECTION -> new RefuseAttempt(context, Refusal.CONNECTION_CLOSED);

@@ -74,6 +74,9 @@ public interface Cell {
     /** Sends SIGKILL to every service. Healing restarts them. */
     CellFault crashServices(int step);
 
+    /** Only a cell whose crashes are losses of power can do this. */
+    SyncHold holdServiceSyncs();
+
     /** Returns the member whose link with {@code host} last carried a workflow's id. */
     NodeId getServingMember(int host);
 

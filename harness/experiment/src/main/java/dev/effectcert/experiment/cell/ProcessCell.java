@@ -7,6 +7,7 @@ import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.MemberEvent.FailoverObserved;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.fault.AppliedFault;
 import dev.effectcert.experiment.run.Deployment;
@@ -29,6 +30,7 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.MemberLockstep;
 import dev.effectcert.proxy.message.Interception;
+import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.Deadline;
@@ -39,6 +41,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -63,6 +66,7 @@ final class ProcessCell implements Cell, AutoCloseable {
     private final Queue<EvidenceRecord> records = new ConcurrentLinkedQueue<>();
 
     private volatile CellClocks clocks;
+    private volatile @Nullable VolatileDisks disks;
     private volatile @Nullable CompletableFuture<Boolean> clockJump;
 
     /** Starts no process. The cell owns {@code launcher} and {@code tasks}. */
@@ -103,6 +107,28 @@ final class ProcessCell implements Cell, AutoCloseable {
     void enableClockShifts(Path library, ClockMode mode) {
         clocks = new CellClocks(
                 launcher.enableClockShifts(library, mode == ClockMode.WALL_AND_MONOTONIC), getRecorder());
+    }
+
+    /** Must precede {@link #startProcesses}. */
+    void enablePowerLoss() {
+        disks = launcher.enablePowerLoss(
+                failure -> getRecorder().recordEvent(new HarnessFailed(String.valueOf(failure.getMessage()))));
+    }
+
+    /** Blocks. No later loss of power reaches back to the engine's set-up, or to an earlier experiment. */
+    void syncDisks() {
+        if (disks != null) {
+            disks.syncWrites();
+        }
+    }
+
+    @Override
+    public SyncHold holdServiceSyncs() {
+        return new ServiceSyncHold(
+                Objects.requireNonNull(disks, "the cell has no volatile disks"),
+                deployment.getServices(),
+                getRecorder(),
+                tasks);
     }
 
     /** Blocks until the services and the hosts are ready. */

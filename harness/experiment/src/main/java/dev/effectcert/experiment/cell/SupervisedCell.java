@@ -1,7 +1,10 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
+import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.evidence.experiment.HostSurvival;
@@ -33,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs traces and experiments on a {@link ProcessCell}, in a task scope of its own. A process that does not start costs
@@ -47,6 +51,10 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
     private boolean hasRunControls;
     private boolean canShiftClocks;
+
+    /** Null if each crash is a loss of power. A cell is denied its kind once another of that kind has failed to start. */
+    private @Nullable String powerLossFailure = "the engine did not start with its data directories on FUSE";
+
     private volatile boolean isClean = true;
     private volatile boolean hasFailedOver;
 
@@ -82,8 +90,17 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     /**
      * Gives the cell the special kind that {@code job} needs, and returns false if it needs none or this machine lacks it. Must
      * precede {@link #startCell}.
+     *
+     * @param powerLossProbe returns why this machine cannot stage a loss of power
      */
-    public boolean enableKindOf(Job job) {
+    public boolean enableKindOf(Job job, Supplier<Optional<String>> powerLossProbe) {
+        if (job.experiment().hasPowerLoss()) {
+            powerLossFailure = powerLossProbe.get().orElse(null);
+            if (powerLossFailure == null) {
+                cell.enablePowerLoss();
+            }
+            return powerLossFailure == null;
+        }
         Optional<Path> library = job.getClockMode() == ClockMode.REAL ? Optional.empty() : Libfaketime.findLibrary();
         library.ifPresent(path -> cell.enableClockShifts(path, job.getClockMode()));
         canShiftClocks = library.isPresent();
@@ -164,15 +181,27 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     private Status runExperiment(Experiment experiment) {
-        if (canShiftClocks && experiment.hasClockJump()) {
+        if (experiment.hasPowerLoss() && powerLossFailure != null) {
+            skipPowerLoss(experiment, powerLossFailure);
+        } else if (canShiftClocks && experiment.hasClockJump()) {
             runFinalExperiment(experiment);
         } else {
             restartStaleHosts();
+            cell.syncDisks();
             explorer.runExperiment(experiment);
             cleanCell();
         }
         // A stall is recorded when it ends, so the status is derived last.
         return listAttempts().getLast().status();
+    }
+
+    private void skipPowerLoss(Experiment experiment, String cause) {
+        recordEvent(new ExperimentStarted(experiment));
+        recordEvent(new PowerLossUnavailable(cause));
+        recordEvent(new ExperimentEnded());
+        if (!hasRunControls) {
+            cleanCell();
+        }
     }
 
     /** After a jump, an engine may have forgotten its workflows and its clocks may disagree, so it gets no further job. */

@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.scheduler;
 
 import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
@@ -13,7 +14,7 @@ import dev.effectcert.plan.experiment.SurvivedFaults;
  * @param required whether a pass needs it to land
  */
 public record Job(Experiment experiment, boolean traced, boolean required) {
-    public static final String ORDINARY_CELL_KIND = ClockMode.REAL.name();
+    public static final String ORDINARY_CELL_KIND = CellKind.ORDINARY.name();
 
     private static final int TRACE_PRIORITY = 1;
     private static final int SPECIAL_CELL_PRIORITY = 2;
@@ -26,7 +27,7 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
     }
 
     public String getCellKind() {
-        return getClockMode().name();
+        return experiment.selectCellKind().name();
     }
 
     public ClockMode getClockMode() {

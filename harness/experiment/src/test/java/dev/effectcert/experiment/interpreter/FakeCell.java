@@ -11,6 +11,7 @@ import dev.effectcert.experiment.cell.CellFault;
 import dev.effectcert.experiment.cell.CellListener;
 import dev.effectcert.experiment.cell.CellWorkflow;
 import dev.effectcert.experiment.cell.HostFault;
+import dev.effectcert.experiment.cell.SyncHold;
 import dev.effectcert.experiment.cell.WorkflowSpec;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.trace.IdleTraffic;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A cell without processes, whose test plays the engine and moves the clock. It runs one experiment. */
 final class FakeCell implements Cell, Interception {
+    final FakeSyncHold syncHold = new FakeSyncHold();
     /** With these timings a brief hold is 125 ms, a reaction 500 ms, a heartbeat 2,250 ms and an expiry 3,500 ms. */
     private static final Plan PLAN = Plan.create(
             1,
@@ -389,6 +391,11 @@ final class FakeCell implements Cell, Interception {
     @Override
     public CellFault crashServices(int step) {
         return injectFault("crash services", -1);
+    }
+
+    @Override
+    public SyncHold holdServiceSyncs() {
+        return syncHold;
     }
 
     @Override

@@ -82,6 +82,8 @@ final class ActionCatalog {
                     CRASH_UNREPLICATED_MEMBER,
                     FAIL_OVER_UNREPLICATED_MEMBER -> false;
             case FAIL_BODY -> hasRetries && kind == Kind.GATE;
+            // Only PowerLossEnumerator needs it.
+            case CRASH_SYNCING_SERVICES -> false;
             // CapabilityEnumerator chooses their points.
             case CRASH_ALL_HOSTS, SEND_SIGNAL -> false;
             // StoreErrorEnumerator lists these.

@@ -29,6 +29,7 @@ public enum ActionKind {
     PAUSE_OTHER_HOSTS("pause the other hosts"),
     CRASH_ALL_HOSTS("crash every host"),
     CRASH_SERVICES("crash the services"),
+    CRASH_SYNCING_SERVICES("crash the services, after holding their syncs"),
     CRASH_MEMBER("crash the serving member"),
     PAUSE_MEMBER("pause the serving member"),
     ISOLATE_MEMBER("isolate the serving member from the other members"),

@@ -52,6 +52,7 @@ public final class Enumerator {
                 .filter(experiment -> isRequired(manifest, experiment, trace))
                 .forEach(experiments::add);
         experiments.addAll(MemberEnumerator.listExperiments(manifest, trace));
+        experiments.addAll(PowerLossEnumerator.listExperiments(manifest, trace, experiments));
         return experiments;
     }
 

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** One workflow and the faults that it meets, in order. It runs on any cell of its engine, without a trace.
  *
  * @param repetition tells the further runs of an experiment apart, from 1; null for the first
+ * @param losesPower true if each crash also drops the unsynced writes of its process, or else null
  */
 public record Experiment(
         WorkflowShape workflow,
         Precondition precondition,
         List<Injection> injections,
-        @Nullable Integer repetition) {
+        @Nullable Integer repetition,
+        @Nullable Boolean losesPower) {
     /** The number of hosts on which an experiment runs. */
     public static final int HOST_COUNT = 3;
 
@@ -30,6 +32,14 @@ public record Experiment(
         this(workflow, precondition, injections, null);
     }
 
+    public Experiment(
+            WorkflowShape workflow,
+            Precondition precondition,
+            List<Injection> injections,
+            @Nullable Integer repetition) {
+        this(workflow, precondition, injections, repetition, null);
+    }
+
     /** Returns a digest of the content, so equal experiments have equal ids in every run. */
     public String computeId() {
         String digest = Sha256.digestBytes(Json.encode(this));
@@ -37,11 +47,15 @@ public record Experiment(
     }
 
     Experiment withRepetition(int number) {
-        return new Experiment(workflow, precondition, injections, number == 0 ? null : number);
+        return new Experiment(workflow, precondition, injections, number == 0 ? null : number, losesPower);
+    }
+
+    public Experiment withPowerLoss() {
+        return new Experiment(workflow, precondition, injections, repetition, true);
     }
 
     public Experiment withInjections(List<Injection> otherInjections) {
-        return new Experiment(workflow, precondition, otherInjections, repetition);
+        return new Experiment(workflow, precondition, otherInjections, repetition, losesPower);
     }
 
     /** Returns the host that is offered the first step first. It changes with each repetition, since hosts may differ in role. */
@@ -64,6 +78,18 @@ public record Experiment(
                 .findFirst();
     }
 
+    public boolean hasPowerLoss() {
+        return Boolean.TRUE.equals(losesPower);
+    }
+
+    public CellKind selectCellKind() {
+        return switch (findClockAction().map(ActionKind::getClockMode).orElse(ClockMode.REAL)) {
+            case REAL -> hasPowerLoss() ? CellKind.POWER_LOSS : CellKind.ORDINARY;
+            case WALL -> CellKind.WALL_CLOCK;
+            case WALL_AND_MONOTONIC -> CellKind.WALL_AND_MONOTONIC_CLOCK;
+        };
+    }
+
     public boolean hasClockJump() {
         return findClockAction().filter(ActionKind::isClockJump).isPresent();
     }
@@ -72,6 +98,7 @@ public record Experiment(
     public String describeSetup() {
         return workflow.describeShape()
                 + precondition.getSuffix()
+                + (hasPowerLoss() ? ", where each crash is a loss of power" : "")
                 + (computeFirstHost() == 0 ? "" : ", beginning with host " + computeFirstHost());
     }
 

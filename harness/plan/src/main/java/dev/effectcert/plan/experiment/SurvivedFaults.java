@@ -28,7 +28,7 @@ public final class SurvivedFaults {
     public static boolean containsExperiment(Experiment experiment) {
         return experiment.injections().size() == 1
                 && !HOST_EXITS.contains(experiment.injections().getFirst().action())
-                && experiment.findClockAction().isEmpty()
+                && experiment.selectCellKind() == CellKind.ORDINARY
                 && experiment.repetition() == null
                 && (experiment.precondition() == Precondition.NONE
                         || experiment.precondition() == Precondition.CONTENDED

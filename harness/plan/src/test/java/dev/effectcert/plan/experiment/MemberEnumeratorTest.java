@@ -89,8 +89,23 @@ class MemberEnumeratorTest {
                 .isTrue();
     }
 
+    @Test
+    void shouldAlsoRequireEachKindOfCrashAsALossOfPower() throws IOException {
+        assertThat(listRequired(REPLICATED_STORE))
+                .filteredOn(Experiment::hasPowerLoss)
+                .map(experiment -> experiment.injections().getFirst())
+                .contains(
+                        new Injection(CLAIM_REPLY, ActionKind.CRASH_MEMBER, Release.AT_ONCE),
+                        new Injection(EFFECT, ActionKind.CRASH_HOST, Release.AT_ONCE),
+                        new Injection(Point.COMPLETION, ActionKind.CRASH_SERVICES, Release.AT_ONCE),
+                        new Injection(
+                                Point.atStep(Point.Kind.EFFECT, 1), ActionKind.CRASH_SYNCING_SERVICES, Release.AT_ONCE))
+                .noneMatch(fault -> fault.point().equals(WRITE) || fault.action() == ActionKind.PAUSE_HOST);
+    }
+
     private List<Injection> listFaults(String services) throws IOException {
         return listRequired(services).stream()
+                .filter(experiment -> !experiment.hasPowerLoss())
                 .flatMap(experiment -> experiment.injections().stream())
                 .toList();
     }

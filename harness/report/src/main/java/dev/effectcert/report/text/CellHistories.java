@@ -18,6 +18,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
+import dev.effectcert.evidence.event.PowerEvent;
 import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
 import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
@@ -151,7 +152,7 @@ public final class CellHistories {
             case ServiceDelayed _, StatusDelayed _, RequestsProfiled _, RequestsObserved _ -> false;
             case ConnectionClosed _, MembersOverlapped _ -> true;
             case ConnectionEnded end -> end.initiator() == Initiator.TARGET && end.requestState() != RequestState.IDLE;
-            case FaultEvent _, HostEvent _, StoreErrorEvent _, ExperimentEvent _, AgentStalled _ -> true;
+            case FaultEvent _, HostEvent _, StoreErrorEvent _, PowerEvent _, ExperimentEvent _, AgentStalled _ -> true;
             default -> false;
         };
     }

@@ -27,6 +27,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
 import dev.effectcert.evidence.event.LinkEvent;
 import dev.effectcert.evidence.event.MemberEvent;
+import dev.effectcert.evidence.event.PowerEvent;
 import dev.effectcert.evidence.event.PushEvent;
 import dev.effectcert.evidence.event.RetiredEvent;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
@@ -59,12 +60,14 @@ public final class StepDescriber {
     private static final long ACK_OFFSET_NS = 1_000_000;
 
     private final FaultDescriber faults;
+    private final PowerDescriber disks;
     private final ExperimentDescriber experiments = new ExperimentDescriber();
     private final Map<List<String>, Integer> effectNumbers = new HashMap<>();
     private final Set<List<String>> deliveredEffects = new HashSet<>();
     private final Set<Integer> racingDispatches = new HashSet<>();
 
     private StepDescriber(Plan plan, StepHistory history) {
+        disks = new PowerDescriber(plan);
         faults = new FaultDescriber(plan);
         StepExecution.listExecutions(history.entries().stream()
                         .map(entry -> entry.record().event())
@@ -147,6 +150,7 @@ public final class StepDescriber {
             case ClaimEvent claim -> describeClaim(claim);
             case FaultEvent fault -> faults.describeFault(fault);
             case LinkEvent link -> LinkDescriber.describeLink(link);
+            case PowerEvent power -> disks.describeEvent(power);
             case MemberEvent member -> faults.describeMemberEvent(member);
             case StoreErrorEvent error -> StoreErrorDescriber.describeError(error);
             case PushEvent push -> PushDescriber.describePush(push);

@@ -6,6 +6,7 @@ import dev.effectcert.protocol.manifest.Placeholders;
 import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.protocol.secret.SecretPatterns;
 import dev.effectcert.supervisor.clock.ProcessClocks;
+import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.namespace.NamespaceSpec;
 import dev.effectcert.supervisor.namespace.NodeNamespace;
 import dev.effectcert.supervisor.process.ProcessGroup;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /** The only class that starts an engine's code. Closing it kills every process that it started. Thread-safe. */
@@ -41,6 +44,7 @@ public final class EngineLauncher implements AutoCloseable {
     private final Set<ProcessGroup> processes = ConcurrentHashMap.newKeySet();
     private final Set<NodeNamespace> namespaces = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ProcessClocks clocks;
+    private volatile @Nullable VolatileDisks disks;
     private volatile StartPolicy startPolicy = StartPolicy.SINGLE_ROUND;
     private volatile boolean closed;
 
@@ -95,6 +99,31 @@ public final class EngineLauncher implements AutoCloseable {
         ProcessClocks openedClocks = runDirectory.openClocks(library, shiftsMonotonic);
         clocks = openedClocks;
         return openedClocks;
+    }
+
+    /**
+     * Gives each process that starts from now on a data directory that loses its unsynced writes when the process is crashed.
+     *
+     * @param failureHandler is told if those directories stop working
+     */
+    public VolatileDisks enablePowerLoss(Consumer<RuntimeException> failureHandler) {
+        VolatileDisks openedDisks = Uncheck.get(() -> new VolatileDisks(failureHandler));
+        disks = openedDisks;
+        return openedDisks;
+    }
+
+    Optional<VolatileDisks> findDisks() {
+        return Optional.ofNullable(disks);
+    }
+
+    /** Creates all that a start of {@code processName} would need, and starts nothing. */
+    void prepareNode(String processName, NodeNamespace namespace) {
+        awaitImages();
+        try {
+            var _ = createSpec(new EngineCommand(processName, null, List.of(), Map.of(), Map.of()), namespace);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
     }
 
     /** Blocks while the build's images are unpacked, which must not count towards a {@code startTimeout}. */
@@ -164,6 +193,7 @@ public final class EngineLauncher implements AutoCloseable {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             processes.forEach(process -> executor.execute(process::close));
         }
+        findDisks().ifPresent(VolatileDisks::close);
         namespaces.forEach(NodeNamespace::close);
     }
 
@@ -189,8 +219,20 @@ public final class EngineLauncher implements AutoCloseable {
                 .toList();
         ProcessSpec spec = new ProcessSpec(
                 arguments, environment, buildDirectory, runDirectory.getOutputFile(name), MAX_OUTPUT_BYTES);
-        return sandbox.confineProcess(
-                spec, command.image(), namespace == null ? null : new Sandbox.Node(namespace, createDirectories(name)));
+        if (namespace == null) {
+            return sandbox.confineProcess(spec, command.image(), null);
+        }
+        NodeDirectories directories = createDirectories(name);
+        ProcessSpec confinedSpec =
+                sandbox.confineProcess(spec, command.image(), new Sandbox.Node(namespace, directories));
+        if (disks != null) {
+            disks.ensureMounted(
+                    name,
+                    namespace,
+                    sandbox.locateDirectory(command.image(), directories.data()),
+                    directories.scratch().resolve("disk"));
+        }
+        return confinedSpec;
     }
 
     private NodeDirectories createDirectories(String processName) {

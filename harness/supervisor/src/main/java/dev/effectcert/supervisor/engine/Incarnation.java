@@ -5,24 +5,32 @@ import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /** One start of a host or service. Its monitor orders the ready record before the exit record. Thread-safe. */
 public final class Incarnation {
     private final int number;
     private final EngineCommand command;
     private final ProcessGroup process;
+    private final BooleanSupplier powerLoss;
     private final CompletableFuture<Integer> recordedExit = new CompletableFuture<>();
     private volatile boolean wasReady;
     private volatile boolean exitRequested;
 
-    Incarnation(int number, EngineCommand command, ProcessGroup process) {
+    /** {@code powerLoss} follows each crash, and returns whether it has landed. */
+    Incarnation(int number, EngineCommand command, ProcessGroup process, BooleanSupplier powerLoss) {
+        this.powerLoss = powerLoss;
         this.number = number;
         this.command = command;
         this.process = process;
     }
 
-    /** Sends SIGKILL. Returns whether that ended the process, once the exit is recorded. */
+    /** Sends SIGKILL, and drops the unsynced writes on a volatile disk. Returns whether both landed, once the exit is recorded. */
     public boolean killProcess() {
+        return endProcess() && powerLoss.getAsBoolean();
+    }
+
+    private boolean endProcess() {
         boolean wasAlive = requestExit();
         if (!process.kill()) {
             return false;
@@ -31,9 +39,9 @@ public final class Incarnation {
         return wasAlive;
     }
 
-    /** Kills the process unless it has exited. */
+    /** Kills the process unless it has exited. This is no fault, and drops no write. */
     public void ensureExited() {
-        if (!killProcess() && !hasExited()) {
+        if (!endProcess() && !hasExited()) {
             throw new IllegalStateException(command.processName() + " is still running after SIGKILL");
         }
     }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -78,6 +79,9 @@ public abstract class Supervisor implements AutoCloseable {
     protected abstract void onReady(Incarnation incarnation);
 
     protected abstract void onExit(int incarnation, int exitCode, boolean requested);
+
+    /** Follows {@link #onExit} after a crash on a volatile disk. */
+    protected void onPowerLost(long droppedBytes) {}
 
     protected Duration getStartRetryDelay() {
         return START_RETRY_DELAY;
@@ -215,10 +219,20 @@ public abstract class Supervisor implements AutoCloseable {
 
     private Incarnation launchIncarnation(int number) {
         EngineCommand command = prepareStart(number);
-        Incarnation incarnation = new Incarnation(number, command, launchProcess(command));
+        Incarnation incarnation = new Incarnation(number, command, launchProcess(command), this::losePower);
         current = incarnation;
         tasks.startTask(() -> superviseIncarnation(incarnation));
         return incarnation;
+    }
+
+    private boolean losePower() {
+        return launcher.findDisks()
+                .map(disks -> {
+                    OptionalLong droppedBytes = disks.dropUnsyncedWrites(getProcessName());
+                    droppedBytes.ifPresent(this::onPowerLost);
+                    return droppedBytes.isPresent();
+                })
+                .orElse(true);
     }
 
     /** Many engines exit if their store is down when they start, so an injected outage would use up every attempt. */

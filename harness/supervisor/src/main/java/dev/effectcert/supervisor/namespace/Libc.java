@@ -32,6 +32,22 @@ public final class Libc {
 
     private static final Map<String, MemorySegment> FUNCTIONS = new ConcurrentHashMap<>();
 
+    /** A function has returned -1. */
+    public static final class CallException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private final int errno;
+
+        CallException(String call, int errno) {
+            super(call + " failed with errno " + errno);
+            this.errno = errno;
+        }
+
+        public int getErrno() {
+            return errno;
+        }
+    }
+
     private Libc() {}
 
     /** Calls a function of up to six {@code arguments} that returns -1 on failure. */
@@ -56,8 +72,8 @@ public final class Libc {
                 throw new IllegalStateException("cannot call " + name, e);
             }
             if (result < 0) {
-                throw new IOException("%s%s failed with errno %d"
-                        .formatted(name, Arrays.toString(arguments), state.get(ValueLayout.JAVA_INT, ERRNO_OFFSET)));
+                throw new CallException(
+                        name + Arrays.toString(arguments), state.get(ValueLayout.JAVA_INT, ERRNO_OFFSET));
             }
             return result;
         }

@@ -3,17 +3,14 @@ package dev.effectcert.supervisor.namespace;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
-/** Creates mount namespaces in the {@link NamespaceBroker}. It uses no {@link Path} there, whose encoding the locale limits. */
+/** Creates mount namespaces in the {@link NamespaceBroker}. */
 final class MountNamespaces {
     private static final int CLONE_FS = 0x200;
     private static final int CLONE_NEWNS = 0x2_0000;
@@ -46,8 +43,8 @@ final class MountNamespaces {
     static String encodeMount(BindMount mount) {
         return String.join(
                 ",",
-                URLEncoder.encode(mount.source().toString(), StandardCharsets.UTF_8),
-                URLEncoder.encode(mount.target().toString(), StandardCharsets.UTF_8),
+                HelperProcess.encodeWord(mount.source()),
+                HelperProcess.encodeWord(mount.target()),
                 Boolean.toString(mount.writable()),
                 Boolean.toString(Files.isDirectory(mount.source())));
     }
@@ -59,15 +56,28 @@ final class MountNamespaces {
     static int createNamespace(String baseFile, List<String> encodedMounts) throws IOException {
         List<Request> requests =
                 encodedMounts.stream().map(MountNamespaces::decodeMount).toList();
-        // Without root, a thread cannot return to the machine's namespace.
-        FutureTask<Integer> creation = new FutureTask<>(() -> {
+        return callInNewThread(() -> {
             try (Arena arena = Arena.ofConfined()) {
                 return new MountNamespaces(arena).enterNewNamespace(baseFile, requests);
             }
         });
-        Thread.ofPlatform().start(creation);
+    }
+
+    /** {@code call} can load no class of the harness, since a sandbox hides the class path. */
+    static String callInNamespace(int namespace, Callable<String> call) throws IOException {
+        return callInNewThread(() -> {
+            Libc.callFunction("unshare", CLONE_FS);
+            Libc.callFunction("setns", namespace, CLONE_NEWNS);
+            return call.call();
+        });
+    }
+
+    /** Without root, a thread cannot return to the machine's namespace. */
+    private static <T> T callInNewThread(Callable<T> call) throws IOException {
+        FutureTask<T> task = new FutureTask<>(call);
+        Thread.ofPlatform().start(task);
         try {
-            return creation.get();
+            return task.get();
         } catch (InterruptedException | ExecutionException e) {
             throw new IOException(e.getMessage(), e);
         }
@@ -76,8 +86,8 @@ final class MountNamespaces {
     private static Request decodeMount(String word) {
         String[] fields = word.split(",", -1);
         return new Request(
-                URLDecoder.decode(fields[0], StandardCharsets.UTF_8),
-                URLDecoder.decode(fields[1], StandardCharsets.UTF_8),
+                HelperProcess.decodeWord(fields[0]),
+                HelperProcess.decodeWord(fields[1]),
                 Boolean.parseBoolean(fields[2]),
                 Boolean.parseBoolean(fields[3]));
     }

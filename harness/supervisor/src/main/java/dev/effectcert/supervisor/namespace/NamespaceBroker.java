@@ -1,12 +1,9 @@
 package dev.effectcert.supervisor.namespace;
 
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.net.Inet4Address;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,17 +11,17 @@ import java.util.StringJoiner;
 
 /**
  * The process that creates and holds the namespaces of nodes, and creates sockets in them. The agent cannot, since a multithreaded
- * process cannot enter a user namespace. Each line of input is a request, and each reply is a line of descriptors, or "error" and the cause:
+ * process cannot enter a user namespace. It is a {@link HelperProcess} with these requests:
  *
  * <pre>
  * create ADDRESS PREFIX_LENGTH PROXY_PORT RESERVED_PORTS
  * mount BASE_NAMESPACE_FILE BIND_MOUNT...
+ * fuse|plant|verify MOUNT_NAMESPACE_DESCRIPTOR PATH
  * open NAMESPACE_DESCRIPTOR SOCKET_COUNT
  * close DESCRIPTOR...
  * </pre>
  */
 public final class NamespaceBroker {
-    static final String ERROR_PREFIX = "error ";
     static final int AF_INET = 2;
 
     private static final int CLONE_NEWNET = 0x4000_0000;
@@ -40,14 +37,9 @@ public final class NamespaceBroker {
     private NamespaceBroker() {}
 
     public static void main(String[] arguments) throws IOException {
-        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.US_ASCII));
-        for (String line = input.readLine(); line != null; line = input.readLine()) {
-            try {
-                System.out.println(handleRequest(line.split(" ", -1)));
-            } catch (IOException e) {
-                System.out.println(ERROR_PREFIX + e.getMessage());
-            }
-        }
+        // A thread in a sandbox's mount namespace could not find this class.
+        var _ = Libc.CallException.class.getName();
+        HelperProcess.serveRequests(NamespaceBroker::handleRequest);
     }
 
     private static String handleRequest(String[] words) throws IOException {
@@ -61,6 +53,9 @@ public final class NamespaceBroker {
             case "mount" ->
                 Integer.toString(
                         MountNamespaces.createNamespace(words[1], List.of(words).subList(2, words.length)));
+            case "fuse" -> FuseMounts.mountFileSystem(Integer.parseInt(words[1]), decodePath(words[2]));
+            case "plant" -> FuseMounts.plantFile(Integer.parseInt(words[1]), decodePath(words[2]));
+            case "verify" -> FuseMounts.verifyFile(Integer.parseInt(words[1]), decodePath(words[2]));
             case "open" -> openSockets(Integer.parseInt(words[1]), Integer.parseInt(words[2]));
             case "close" -> {
                 for (int index = 1; index < words.length; index++) {
@@ -70,6 +65,10 @@ public final class NamespaceBroker {
             }
             default -> throw new IllegalArgumentException("unknown request " + words[0]);
         };
+    }
+
+    private static Path decodePath(String word) {
+        return Path.of(HelperProcess.decodeWord(word));
     }
 
     private static int createNamespace(Inet4Address address, int prefixBytes, int proxyPort, String reservedPorts)

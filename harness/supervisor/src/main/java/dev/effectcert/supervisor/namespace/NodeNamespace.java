@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,30 @@ public final class NodeNamespace implements AutoCloseable {
         }
     }
 
+    /**
+     * Mounts a FUSE file system on {@code target} in the mount namespace, and returns the result of {@code server}. That gets
+     * the words "PID DESCRIPTOR PERMISSIONS USER_ID GROUP_ID", and must copy the descriptor.
+     */
+    public String mountFuse(Path target, IOFunction<String, String> server) throws IOException {
+        String mount = sendMountRequest("fuse", target);
+        try {
+            return server.apply(broker.getPid() + " " + mount);
+        } finally {
+            // Otherwise the node's processes would wait forever after the exit of the server.
+            broker.closeDescriptors(mount.substring(0, mount.indexOf(' ')));
+        }
+    }
+
+    /** Creates {@code file} in the mount namespace, with one byte that is synced and one that is not. */
+    public void plantUnsyncedWrite(Path file) throws IOException {
+        var _ = sendMountRequest("plant", file);
+    }
+
+    /** Deletes the planted {@code file}, and returns whether it had only its synced byte. */
+    public boolean verifyPlantedWriteLost(Path file) throws IOException {
+        return Boolean.parseBoolean(sendMountRequest("verify", file));
+    }
+
     /** Returns the file of the user namespace that owns this one. */
     public Path getOwnerFile() {
         return broker.getProcessDirectory().resolve("ns/user");
@@ -80,6 +105,13 @@ public final class NodeNamespace implements AutoCloseable {
     @Override
     public void close() {
         network.close();
+    }
+
+    private String sendMountRequest(String verb, Path path) throws IOException {
+        synchronized (requestLock) {
+            requireOpen();
+            return broker.sendRequest(verb + " " + mountDescriptor + " " + HelperProcess.encodeWord(path));
+        }
     }
 
     private Path locateDescriptor(String number) {

@@ -1,16 +1,12 @@
 package dev.effectcert.supervisor.namespace;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the namespaces of nodes through one {@link NamespaceBroker}, which exits with this JVM. Thread-safe. */
@@ -19,14 +15,13 @@ public final class NodeNamespaces implements AutoCloseable {
             The namespaces of hosts and services need Linux 5.12 or later with nftables and its tproxy expression (the modules nf_tables
             and nft_tproxy), util-linux 2.38 or later, and either root with CAP_SYS_ADMIN and CAP_NET_ADMIN, or unprivileged user namespaces.""";
 
-    private final Process broker;
-    /** Fair, so that an event loop that needs a socket waits behind no burst of new namespaces that began later. */
-    private final Lock lock = new ReentrantLock(true);
+    private static final int MAX_HEAP_MIB = 16;
+
+    private final HelperProcess broker;
 
     /** {@code entryCommand} executes the broker with the capabilities to create and configure network namespaces. */
     public NodeNamespaces(List<String> entryCommand) throws IOException {
-        broker = BrokerProcesses.createBuilder(entryCommand, NamespaceBroker.class)
-                .start();
+        broker = new HelperProcess("the namespace broker", entryCommand, NamespaceBroker.class, MAX_HEAP_MIB);
     }
 
     /**
@@ -63,8 +58,7 @@ public final class NodeNamespaces implements AutoCloseable {
     /** Each namespace lasts until its last process has exited and its last socket is closed. */
     @Override
     public void close() {
-        // Unlike the process, its handle leaves the pipes open for a request in progress.
-        broker.toHandle().destroyForcibly();
+        broker.close();
     }
 
     /** Returns the broker's descriptor of a namespace as {@link MountNamespaces} creates it. */
@@ -80,21 +74,21 @@ public final class NodeNamespaces implements AutoCloseable {
     }
 
     Path getProcessDirectory() {
-        return Path.of("/proc/" + broker.pid());
+        return Path.of("/proc/" + getPid());
     }
 
     /** Adds {@code count} new sockets of {@code namespace} to {@code sockets}, and returns when the broker holds none of them. */
     void openSockets(String namespace, int count, Collection<Integer> sockets) throws IOException {
-        lock.lock();
+        broker.getLock().lock();
         try {
             String descriptors = sendRequest("open " + namespace + " " + count);
             try {
-                BrokerProcesses.copyDescriptors(broker, descriptors, sockets);
+                HelperProcess.copyDescriptors(getPid(), descriptors, sockets);
             } finally {
                 closeDescriptors(descriptors);
             }
         } finally {
-            lock.unlock();
+            broker.getLock().unlock();
         }
     }
 
@@ -102,33 +96,11 @@ public final class NodeNamespaces implements AutoCloseable {
         var _ = sendRequest("close " + descriptors);
     }
 
-    private String sendRequest(String request) throws IOException {
-        lock.lock();
-        try {
-            String reply = exchangeLines(request);
-            if (reply.startsWith(NamespaceBroker.ERROR_PREFIX)) {
-                throw new IOException(reply.substring(NamespaceBroker.ERROR_PREFIX.length()));
-            }
-            return reply;
-        } finally {
-            lock.unlock();
-        }
+    String sendRequest(String request) throws IOException {
+        return broker.sendRequest(request);
     }
 
-    private String exchangeLines(String request) throws IOException {
-        try {
-            broker.outputWriter(StandardCharsets.US_ASCII)
-                    .append(request + "\n")
-                    .flush();
-        } catch (IOException _) {
-            // The broker has exited, and its error output says why.
-        }
-        String reply = broker.inputReader(StandardCharsets.US_ASCII).readLine();
-        if (reply == null) {
-            throw new IOException(("the namespace broker has exited. "
-                            + IOUtils.toString(broker.getErrorStream(), StandardCharsets.UTF_8))
-                    .strip());
-        }
-        return reply;
+    long getPid() {
+        return broker.getPid();
     }
 }

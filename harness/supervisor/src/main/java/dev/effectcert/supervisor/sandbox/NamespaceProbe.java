@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tries whether this machine can start a process as it would start a host. */
 public final class NamespaceProbe {
-    private static final NamespaceSpec SPEC = new NamespaceSpec("127.100.0.1", 16, 21_002, List.of());
+    /** The namespace of a trial. */
+    public static final NamespaceSpec SPEC = new NamespaceSpec("127.100.0.1", 16, 21_002, List.of());
+
     private static final int TIMEOUT_SECONDS = 60;
     private static final int MAX_LOG_BYTES = 4096;
 

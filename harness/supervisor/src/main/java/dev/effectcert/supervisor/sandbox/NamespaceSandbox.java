@@ -144,6 +144,15 @@ final class NamespaceSandbox implements Sandbox {
     }
 
     @Override
+    public Path locateDirectory(@Nullable String image, Path directory) {
+        return image == null
+                ? directory
+                : images.relocateMounts(image, List.of(new BindMount(directory, directory, true)))
+                        .getFirst()
+                        .target();
+    }
+
+    @Override
     public NodeNamespaces getNodeNamespaces() {
         return nodeNamespaces;
     }

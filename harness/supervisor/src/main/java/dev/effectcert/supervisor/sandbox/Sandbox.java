@@ -6,6 +6,7 @@ import dev.effectcert.supervisor.namespace.NodeNamespaces;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import dev.effectcert.transport.TrafficLimits;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,6 +23,11 @@ public interface Sandbox extends AutoCloseable {
     default ProcessSpec confineProcess(ProcessSpec spec, @Nullable String image, @Nullable Node node)
             throws IOException {
         return node == null ? spec : UnconfinedNamespaces.enterNamespace(spec, node.directories(), node.namespace());
+    }
+
+    /** Returns the path in a node's mount namespace at which a process in {@code image} has {@code directory}. */
+    default Path locateDirectory(@Nullable String image, Path directory) {
+        return directory;
     }
 
     /** Returns the source of the namespaces of single nodes. */

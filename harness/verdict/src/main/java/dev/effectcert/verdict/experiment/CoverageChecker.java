@@ -108,6 +108,7 @@ final class CoverageChecker {
         }
         if (run.replay() != null || ProfileStrength.isCertifying(run.profile())) {
             ClockCoverage.checkLibrary(results).ifPresent(findings);
+            PowerLossCoverage.checkCertifyingRun(results).ifPresent(findings);
         }
         for (ExperimentResult result : results) {
             // The engine need not reach the points of an optional experiment, but noise must not prevent it.
@@ -290,7 +291,8 @@ final class CoverageChecker {
                 ClockCoverage.listClockFaults(results),
                 eventsByType.containsKey(FailoverObserved.class)
                         ? listEvents(FailoverObserved.class).size()
-                        : null);
+                        : null,
+                PowerLossCoverage.countExperiments(results));
     }
 
     private <E extends Event> List<TaskEvent<E>> listEvents(Class<E> type) {

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.experiment;
 
+import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
 import java.util.Comparator;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
 public final class ExperimentShrinker {
     /** Among experiments with equally many faults, the first has the least that could distract from the defect. */
     static final Comparator<Experiment> SIMPLICITY_ORDER = Comparator.<Experiment, Boolean>comparing(
-                    experiment -> experiment.findClockAction().isPresent()
+                    experiment -> experiment.selectCellKind() != CellKind.ORDINARY
                             || experiment.workflow().waitKind() != null)
             .thenComparingInt(experiment -> experiment.workflow().stepCount())
             .thenComparing(Experiment::precondition)

@@ -1,0 +1,11 @@
+# The store replies before its log is on the disk, so a loss of power undoes completed steps.
+name: unsynced-log
+guarantee: exactly-once
+files: [jvm.args, host.args, store.args, target/variants.jar, target/lib]
+capabilities: [parallel-branches]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.VariantHost]
+  executors: 16
+services:
+  - {name: store, command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@store.args", unsynced-log], claimLink: true}

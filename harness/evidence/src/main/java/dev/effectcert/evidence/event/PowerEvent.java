@@ -1,0 +1,15 @@
+package dev.effectcert.evidence.event;
+
+import dev.effectcert.plan.NodeId;
+
+/** The simulated disks of a cell. These records excuse nothing: a loss of power is judged as the crash that it accompanies. */
+public sealed interface PowerEvent extends Event {
+    /** After a crash of {@code node}, its data directory lost {@code droppedBytes} that it had not synced, and a planted write. */
+    record PowerLost(NodeId node, long droppedBytes) implements PowerEvent {}
+
+    /** From now until their crash, no sync of the services returns. */
+    record SyncsHeld() implements PowerEvent {}
+
+    /** The experiment that has just started needs a loss of power, which this agent cannot stage. */
+    record PowerLossUnavailable(String cause) implements PowerEvent {}
+}

@@ -1,0 +1,50 @@
+package dev.effectcert.experiment.cell;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.PowerEvent.SyncsHeld;
+import dev.effectcert.supervisor.disk.VolatileDisks;
+import dev.effectcert.supervisor.engine.Service;
+import dev.effectcert.supervisor.task.TaskScope;
+import dev.effectcert.supervisor.task.Waits;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Holds the syncs on the services' volatile disks, from a task of its own. Thread-safe. */
+final class ServiceSyncHold implements SyncHold {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+    private final CompletableFuture<Boolean> releaseRequest = new CompletableFuture<>();
+    private final CompletableFuture<?> task;
+    private volatile boolean isInEffect;
+    private volatile boolean hasHeldSync;
+
+    ServiceSyncHold(VolatileDisks disks, List<Service> services, Recorder recorder, TaskScope tasks) {
+        List<String> names = services.stream().map(Service::getProcessName).toList();
+        task = tasks.forkTask(() -> {
+            names.forEach(disks::holdSyncs);
+            recorder.recordEvent(new SyncsHeld());
+            isInEffect = true;
+            while (!Waits.awaitCompletion(releaseRequest, POLL_INTERVAL)) {
+                hasHeldSync = hasHeldSync || names.stream().anyMatch(disks::hasHeldSync);
+            }
+            names.forEach(disks::releaseSyncs);
+        });
+    }
+
+    @Override
+    public boolean isInEffect() {
+        return isInEffect;
+    }
+
+    @Override
+    public boolean hasHeldSync() {
+        return hasHeldSync;
+    }
+
+    @Override
+    public boolean releaseSyncs() {
+        releaseRequest.complete(true);
+        return task.isDone();
+    }
+}

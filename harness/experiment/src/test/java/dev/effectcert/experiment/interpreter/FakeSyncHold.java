@@ -1,0 +1,24 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.experiment.cell.SyncHold;
+
+final class FakeSyncHold implements SyncHold {
+    boolean hasHeldSync;
+    boolean isReleased;
+
+    @Override
+    public boolean isInEffect() {
+        return true;
+    }
+
+    @Override
+    public boolean hasHeldSync() {
+        return hasHeldSync;
+    }
+
+    @Override
+    public boolean releaseSyncs() {
+        isReleased = true;
+        return true;
+    }
+}

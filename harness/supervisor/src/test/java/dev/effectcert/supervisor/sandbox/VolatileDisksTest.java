@@ -1,0 +1,162 @@
+package dev.effectcert.supervisor.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.effectcert.supervisor.disk.VolatileDisks;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VolatileDisksTest extends SandboxFixture {
+    private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+    private VolatileDisks disks;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        disks = new VolatileDisks(failure::complete);
+        assumeTrue(Files.isWritable(Path.of("/dev/fuse")), "this user cannot open /dev/fuse");
+    }
+
+    @AfterEach
+    void stopServer() {
+        disks.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepOnlyTheSyncedWrites(boolean usesSandbox) throws Exception {
+        if (usesSandbox) {
+            openSandbox("{}");
+        }
+        mountDisk();
+        runScript("cd $DATA; printf before >early");
+        disks.syncWrites();
+        assertThat(runScript("""
+                cd $DATA
+                printf 12 >appended; sync appended; printf 345 >>appended
+                printf old >replaced; sync replaced; printf newer >replaced
+                printf lost >created
+                cat early appended replaced created
+                """)).isEqualTo("before12345newerlost");
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(3 + 5 + 4);
+
+        assertThat(runScript("cd $DATA; for name in $(ls -A); do echo $name=$(<$name); done"))
+                .isEqualTo("appended=12\ncreated=\nearly=before\nreplaced=old\n");
+        assertThat(failure).isNotDone();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "oflag=dsync, 4096",
+        "oflag=sync, 4096",
+        "conv=fdatasync, 4096",
+        "'oflag=direct,dsync', 4096",
+        "oflag=direct, 0"
+    })
+    void shouldHonorEachWayOfSyncing(String option, int expectedSize) throws Exception {
+        mountDisk();
+        assertThat(runScript("dd if=/dev/zero of=$DATA/file bs=4096 count=1 " + option + " && echo written"))
+                .isEqualTo("written\n");
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).isPresent();
+
+        assertThat(runScript("stat -c %s $DATA/file")).isEqualTo(expectedSize + "\n");
+    }
+
+    /** The kernel passes syncfs and sync to no FUSE server that lacks a block device. */
+    @Test
+    void knownIssueSyncOfTheWholeFileSystemIsNotSeen() throws Exception {
+        mountDisk();
+        runScript("printf text >$DATA/file; sync --file-system $DATA/file");
+        assertThat(disks.dropUnsyncedWrites(NODE)).isPresent();
+
+        String content = runScript("cat $DATA/file");
+
+        assertThatThrownBy(() -> assertThat(content).isEqualTo("text")).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void shouldBehaveLikeTheRealFileSystem() throws Exception {
+        String script = """
+                exec 2>&1; cd $DATA; umask 027
+                mkdir -p a/b c; echo one >a/file; ln a/file c/link; ln -s ../a/file c/symbolic; mkfifo c/pipe
+                perl -MIO::Socket::UNIX -e '$s = IO::Socket::UNIX->new(Local => "c/socket", Listen => 1);
+                  print IO::Socket::UNIX->new(Peer => "c/socket") ? "connected\\n" : "$!\\n"'
+                echo two >>c/symbolic; chmod 600 c/link; touch -d @86400 a/file; fallocate -l 9000 allocated
+                rmdir a; mv -T c a; mv a/b c/d; echo three >new; mv new a/file; mv -n allocated a/file
+                exec 3<a/file; rm a/file; cat <&3
+                flock allocated flock --nonblock allocated true || echo locked
+                mkdir many; touch many/{1..700}; ls many | wc -l; rm -r many
+                touch $(printf %0256d 0) 2>/dev/null || echo too long
+                head -c 1M /dev/urandom | tee large /tmp/large >/dev/null; cmp large /tmp/large
+                cat c/link; stat -c '%h %Y' c/link
+                find . -mindepth 1 -printf '%p %y %m %u\\n' -type f -printf '%p %s\\n' | sort
+                rm -r *
+                """;
+        String expected = runScript(script);
+        mountDisk();
+
+        assertThat(runScript(script)).isEqualTo(expected).contains("connected", "700", "1 86400");
+        await().untilAsserted(() -> assertThat(root.resolve("backing")).isEmptyDirectory());
+    }
+
+    @Test
+    void shouldHoldASyncUntilItsReleaseOrTheCrash() throws Exception {
+        mountDisk();
+        disks.holdSyncs(NODE);
+        ProcessGroup released = startScript("printf kept >$DATA/file; sync $DATA/file");
+        await().until(() -> disks.hasHeldSync(NODE));
+        assertThat(released.isAlive()).isTrue();
+        disks.releaseSyncs(NODE);
+        assertThat(released.onExit().get()).isZero();
+
+        disks.holdSyncs(NODE);
+        ProcessGroup crashed = startScript("printf lost >>$DATA/file; sync $DATA/file");
+        await().until(() -> disks.hasHeldSync(NODE));
+        assertThat(crashed.kill()).isTrue();
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(4);
+        assertThat(runScript("sync $DATA/file; cat $DATA/file")).isEqualTo("kept");
+    }
+
+    /** The control of the control: another mount covers the volatile one, so the planted write survives. */
+    @Test
+    void shouldNotConfirmALossThatMissedTheDataDirectory() throws Exception {
+        mountDisk();
+        disks.ensureMounted("cover", getNamespace(NODE), root.resolve("data/process"), root.resolve("cover"));
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).isEmpty();
+    }
+
+    @Test
+    void shouldReportTheExitOfTheServerAndBlockNoProcess() throws Exception {
+        mountDisk();
+        assertThat(Path.of("/proc/self/mountinfo")).content().doesNotContain(root.toString());
+
+        ProcessHandle.current()
+                .children()
+                .filter(child -> child.info().commandLine().orElse("").contains("-Xmx1024m"))
+                .forEach(ProcessHandle::destroyForcibly);
+
+        assertThat(failure.get()).hasMessageContaining("the disk server has exited");
+        assertThat(runScript("touch $DATA/file || echo failed")).isEqualTo("failed\n");
+    }
+
+    private void mountDisk() throws Exception {
+        // The first start creates the mount namespace.
+        runScript("true");
+        disks.ensureMounted(NODE, getNamespace(NODE), root.resolve("data/process"), root.resolve("backing"));
+    }
+}

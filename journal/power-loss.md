@@ -1,0 +1,45 @@
+# Loss of power
+
+## Problem
+
+SIGKILL leaves the page cache intact. So a store that replies before `fsync`, such as Redis with `appendfsync everysec`, passed every
+crash, although a real loss of power undoes its completions. The fault has to drop exactly the unsynced writes of any program, static
+ones included, and never a synced one: that would invent a duplicate.
+
+## Options
+
+Each program of a prototype acknowledged 300 synced and 300 unsynced writes, on two cores. Every mechanism kept the synced ones.
+
+| Mechanism | Unsynced writes that survived | `pgbench`, 5,950 tps without | Why not |
+|---|---|---|---|
+| SIGKILL | 279 to 300 | | |
+| `LD_PRELOAD` | 300 for a static Go program | 6,600 | Misses static programs, and dropped an `O_DSYNC` write |
+| seccomp notifications | 0 to 11 | 5,700 | 95 of 50,000 writes failed with `EINTR` under signals; misses `mmap` |
+| A loop device | 0 to 11 | 4,600 | Needs root, and background writeback varies the result |
+| LazyFS | 0 to 11 | 4,750 | 723 MiB for a directory, and not packaged |
+| **FUSE from Java** | 0 to 11 | 6,050 | Chosen |
+
+**Why no binding.** jfuse 0.7.3 is the well-kept one. Its interface declares `mknod`, `link` and `fallocate`, but its enum of supported operations has
+none of them, so a correct engine with a Unix socket or a hard link in its data directory would not start. It also has no call that invalidates the kernel's cache after a loss,
+and needs libfuse 3 on each agent. jnr-fuse was not tried. The protocol took about 450 lines.
+
+## Details
+
+| Question | Choice | Why |
+|---|---|---|
+| Names and attributes | In the server's memory; contents in numbered files | A root server never resolves a path that an engine chose, and hard links and unlinked open files need no special case |
+| Creation, renaming, deletion | Durable at once | The cautious side: it can miss a missing sync of a directory, and cannot invent a loss |
+| The mount | Only in the node's mount namespace | It ends with the last process, so nothing has to clean up after a killed run |
+| The server | One JVM for each such cell | It ends with its cell. Sharing one would save about 50 MiB a cell, and let one engine's files exhaust it for all |
+| The server and the broker | Two processes | The broker plants the control write. A process that is killed while it waits for its own FUSE server cannot exit |
+| The control | One synced and one unsynced byte, written at the node's own path after the crash | It tests both directions, and that the directory is the mount. `VolatileDisksTest` covers the mount to see it fail |
+| The experiments | A flag on an experiment, not new actions | Every crash keeps its rules in the judge, which excuses nothing new |
+| A machine without FUSE | The attempt records why, and is inapplicable | Agents of one lab can differ, so the coordinator cannot plan around it |
+
+**Holding the syncs.** PostgreSQL with `synchronous_commit=off` syncs every 200 ms, so a crash after the completion finds the defect only by chance, and a replay could pass.
+One experiment therefore holds every sync of the services from the last effect on, as a slow disk would, and crashes them at the completion. An engine that
+waits for its sync is crashed a settle time after that sync began.
+
+- A thread that waits for a FUSE reply cannot die, and the kernel reports only its first signal, which is the harness's SIGSTOP. Answering that with `EINTR` would
+  also fail the `fsync` of a live process that gets a timer signal. So the server polls for a pending SIGKILL.
+- The kernel does not pass `sync` or `syncfs` to such a server. That is a known issue.
