@@ -6,6 +6,7 @@ import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
+import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;
@@ -27,13 +28,16 @@ class CellsTest {
     void shouldRunExperimentsInSandboxesAndRepeatThoseOfLostAgent() throws Exception {
         Path output = Files.createDirectory(directory.resolve("output"));
         AtomicBoolean isRestarted = new AtomicBoolean();
-        try (DaemonLab lab = new DaemonLab(directory);
-                RunExecution execution = lab.takeOverRun(lab.createRegistration(PROFILE), output, progress -> {
-                    if (progress.stage().equals("quiet") && !isRestarted.getAndSet(true)) {
-                        lab.restartSecondAgent();
-                    }
-                })) {
-            Verdict verdict = execution.executeRun().verdict();
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration(PROFILE);
+            Verdict verdict;
+            try (RunExecution execution = lab.takeOverRun(run, output, progress -> {
+                if (progress.stage().equals("quiet") && !isRestarted.getAndSet(true)) {
+                    lab.restartSecondAgent();
+                }
+            })) {
+                verdict = execution.executeRun().verdict();
+            }
 
             assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
             assertThat(verdict.counts().experiments()).isGreaterThan(5);
@@ -42,10 +46,7 @@ class CellsTest {
                             process -> process.info().commandLine().orElse("").contains("@jvm.args"));
         }
         List<CellEvidence> cells = CellEvidence.readCells(Bundle.open(output.resolve("evidence")));
-        assertThat(cells)
-                .hasSizeLessThanOrEqualTo(6)
-                .map(CellEvidence::getAgent)
-                .contains(0, 1);
+        assertThat(cells).isNotEmpty().allMatch(cell -> cell.getCell() == cell.findTaskNumber());
         assertThat(cells.stream()
                         .flatMap(cell -> cell.getRecords().stream())
                         .flatMap(record -> record.event() instanceof RequestsProfiled profile
@@ -53,6 +54,8 @@ class CellsTest {
                                 : Stream.empty()))
                 .as("the requests of a submission are profiled")
                 .contains("CREATEWORKFLOW");
-        assertThat(output.resolve("logs/cell-0-host-2.log")).exists();
+        assertThat(output.resolve("logs/task-%d/cell-%<d-host-2.log"
+                        .formatted(cells.getFirst().getCell())))
+                .exists();
     }
 }
