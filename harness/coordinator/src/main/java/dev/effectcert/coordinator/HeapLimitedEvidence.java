@@ -6,6 +6,8 @@ import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.plan.Plan;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -39,6 +41,16 @@ record HeapLimitedEvidence(EvidenceSource source) implements EvidenceSource {
             }
             return getUsedShare() > 0.85;
         }
+    }
+
+    /** Returns whether long-lived objects fill less than half of the heap. It collects nothing. */
+    static boolean hasSpareHeap() {
+        // Only the old generation supports a usage threshold.
+        long usedBytes = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+                .mapToLong(pool -> pool.getUsage().getUsed())
+                .sum();
+        return usedBytes < Runtime.getRuntime().maxMemory() / 2;
     }
 
     @Override

@@ -104,7 +104,10 @@ public final class RunJudge implements AutoCloseable {
         if (judged.hasEngineFailed()) {
             isHopeless = true;
         }
-        judgmentsByTaskRunId.put(evidence.getRun().runId(), judged);
+        // The judgments of many unfinished runs must leave room for the next. One that is not kept is repeated.
+        if (HeapLimitedEvidence.hasSpareHeap()) {
+            judgmentsByTaskRunId.put(evidence.getRun().runId(), judged);
+        }
         return results;
     }
 

@@ -269,5 +269,7 @@ class LostCellTest {
         Verdict verdict = run.addPassingCell().judgeRun();
         assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(expected);
         assertThat(verdict.coverage().tasks().undecidedFindings()).hasSize(expectedUndecidedCount);
+        assertThat(verdict.summary().contains("undecided"))
+                .isEqualTo(expectedUndecidedCount > 0 && expected == Outcome.PASS);
     }
 }

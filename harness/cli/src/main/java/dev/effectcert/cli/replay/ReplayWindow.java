@@ -2,11 +2,12 @@ package dev.effectcert.cli.replay;
 
 import dev.effectcert.cli.offline.StoredRun;
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Status;
-import dev.effectcert.verdict.experiment.ExperimentResult;
 import java.time.Duration;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 
@@ -19,7 +20,7 @@ final class ReplayWindow {
         long longestSpanNs = Stream.ofNullable(run.getCells().experiments().get(experiment.computeId()))
                 .flatMapToLong(result -> result.findings().stream()
                         .filter(ReplayWindow::isAgainstEngine)
-                        .mapToLong(finding -> measureSpanNs(result, finding)))
+                        .mapToLong(finding -> measureSpanNs(run.getCells().cells(), finding)))
                 .max()
                 .orElse(0);
         return run.getEvidence()
@@ -34,9 +35,8 @@ final class ReplayWindow {
     }
 
     /** The records of one cell share a clock. */
-    private static long measureSpanNs(ExperimentResult result, Finding finding) {
-        LongSummaryStatistics times = result.attempts().stream()
-                .map(ExperimentResult.CellAttempt::cell)
+    private static long measureSpanNs(List<CellEvidence> cells, Finding finding) {
+        LongSummaryStatistics times = cells.stream()
                 .filter(cell -> Integer.valueOf(cell.getCell()).equals(finding.cell()))
                 .flatMap(cell -> cell.getRecords().stream())
                 .filter(record -> finding.records().contains(record.id()))

@@ -6,6 +6,7 @@ import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.report.text.VerdictText;
+import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
@@ -117,6 +118,10 @@ public final class RunSummary {
         if (verdict.coverage().experiments() != null) {
             text.append(VerdictText.describeExperiments(verdict.coverage().experiments()))
                     .append('\n');
+        }
+        if (verdict.coverage().tasks() instanceof Coverage.Tasks tasks && tasks.discarded() > 0) {
+            text.append("%s of %s tasks gave no coverage, because they were lost, disturbed or stopped\n"
+                    .formatted(tasks.discarded(), tasks.total()));
         }
         if (verdict.detectionPower() != null) {
             text.append(VerdictText.describeDetectionPower(verdict.detectionPower()))
