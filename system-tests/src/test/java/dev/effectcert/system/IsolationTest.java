@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -68,17 +69,24 @@ class IsolationTest {
                             "-c",
                             "echo private | tee $EFFECTCERT_LOG_DIRECTORY/file $EFFECTCERT_DATA_DIRECTORY/file; exec sleep 600"));
             FutureTask<Verdict> otherRun = startRun(lab.createExecution(coordinator, "other", otherManifest));
-            await().dontCatchUncaughtExceptions()
+            // Either agent can be the member that runs the services.
+            String task = await().dontCatchUncaughtExceptions()
                     .atMost(Duration.ofMinutes(2))
-                    .until(() -> Files.exists(directory.resolve("a0/runs/other/task-0/data/service-test/file")));
+                    .until(
+                            () -> Stream.of("a0/runs/other/task-0/", "a1/runs/other/task-0/")
+                                    .filter(path -> Files.exists(directory.resolve(path + "data/service-test/file")))
+                                    .findFirst(),
+                            Optional::isPresent)
+                    .orElseThrow();
+
             List<Path> files = Stream.of(
                             "internal.token",
                             "lab.yaml",
                             "w0",
                             "other/engine.yaml",
-                            "a0/runs/other/task-0/data/service-test/file",
-                            "a0/runs/other/task-0/logs/service-test/file",
-                            "a0/runs/other/task-0/output/service-test.log")
+                            task + "data/service-test/file",
+                            task + "logs/service-test/file",
+                            task + "output/service-test.log")
                     .map(directory::resolve)
                     .toList();
             List<ProcessHandle> processes = lab.listProcesses();

@@ -5,6 +5,7 @@ import dev.effectcert.supervisor.engine.LogListing;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.transport.HttpStatusException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -96,10 +97,12 @@ record TaskDirectories(Path root) {
         if (Files.notExists(root)) {
             return List.of();
         }
-        try (Stream<Path> entries = Uncheck.apply(Files::list, root)) {
+        try (Stream<Path> entries = Files.list(root)) {
             return entries.filter(entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS))
                     .sorted()
                     .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + root, e);
         }
     }
 
