@@ -1,3 +1,4 @@
+@import dev.effectcert.evidence.PreviousBuild
 @import dev.effectcert.report.html.FindingView
 @import dev.effectcert.report.html.HtmlReport
 @import dev.effectcert.report.text.Declaration
@@ -22,6 +23,10 @@
   <dl>
     <dt>Guarantee</dt><dd><b>${Formats.formatConstant(verdict.guarantee())}</b></dd>
     <dt>Build</dt><dd><code>${verdict.buildDigest()}</code></dd>
+    !{PreviousBuild previousBuild = report.run().upgradeFrom();}
+    @if(previousBuild != null)
+      <dt>Upgrade from</dt><dd><code>${previousBuild.buildDigest()}</code></dd>
+    @endif
     <dt>Profile</dt>
     <dd>
       <bdi>${verdict.profile()}</bdi>, seed ${verdict.seed()}

@@ -51,7 +51,7 @@ final class ReplayProcess {
     }
 
     public static void main(String[] arguments) throws Exception {
-        new ExperimentReplay(arguments[0], Profiles.load(Profiles.QUICK), 1)
+        new ExperimentReplay(arguments[0], null, Profiles.load(Profiles.QUICK), 1)
                 .createRun(
                         Json.MAPPER.readValue(arguments[1], Experiment.class),
                         Path.of(OUTPUT_DIRECTORY).toAbsolutePath())

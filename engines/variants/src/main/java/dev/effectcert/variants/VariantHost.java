@@ -54,6 +54,8 @@ public final class VariantHost {
             Map.entry("late-retry-4s", context -> new LateRetry(context, Duration.ofSeconds(4))),
             Map.entry("late-retry-1m", context -> new LateRetry(context, Duration.ofMinutes(1))),
             Map.entry("sibling-replanned", SiblingReplanning::new),
+            Map.entry("incompatible-release", context -> new VersionedDeliveryId(context, /* readsOldIds= */ false)),
+            Map.entry("compatible-release", context -> new VersionedDeliveryId(context, /* readsOldIds= */ true)),
             Map.entry("outbox-pop", TakeoverDefects.OutboxPop::new),
             Map.entry("prefix-cursor", TakeoverDefects.PrefixCursor::new),
             Map.entry("requeue-on-stop", TakeoverDefects.RequeueOnStop::new),

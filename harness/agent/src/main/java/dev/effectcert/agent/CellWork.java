@@ -124,8 +124,9 @@ final class CellWork implements TaskWork {
     }
 
     private void startCell(Job job) {
-        isSpecial =
-                losses.isKindAvailable(job.getCellKind()) && cell.enableKindOf(job, workspace::findPowerLossFailure);
+        // An upgrade cannot run on an ordinary cell.
+        isSpecial = (job.experiment().hasUpgrade() || losses.isKindAvailable(job.getCellKind()))
+                && cell.enableKindOf(job, workspace::findPowerLossFailure);
         if (!runner.startCell() && isSpecial) {
             losses.markKindUnavailable(job.getCellKind());
         }

@@ -1,11 +1,14 @@
 package dev.effectcert.cli;
 
+import dev.effectcert.evidence.PreviousBuild;
 import dev.effectcert.lab.archive.BuildDigest;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -28,6 +31,8 @@ public final class PlanOptions {
             description = "Selects the workflows, races and faults. Default: random.")
     long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
+    private @Nullable String upgradeFrom;
+
     public static PlanOptions of(String engine, String profile, long seed) {
         PlanOptions options = new PlanOptions();
         options.engine = engine;
@@ -38,6 +43,35 @@ public final class PlanOptions {
 
     public String getEngine() {
         return engine;
+    }
+
+    public @Nullable String getUpgradeFrom() {
+        return upgradeFrom;
+    }
+
+    /** {@code build} has the form of {@code --engine}. */
+    public void setUpgradeFrom(@Nullable String build) {
+        upgradeFrom = build;
+    }
+
+    /** Returns null without {@code --upgrade-from}. Refuses a build whose hosts cannot run beside those of {@code manifest}. */
+    public @Nullable PreviousBuild loadPreviousBuild(Manifest manifest) throws IOException {
+        if (upgradeFrom == null) {
+            return null;
+        }
+        Path file = EngineLocator.locateManifest(upgradeFrom);
+        Manifest previous = Manifests.load(file);
+        PreviousBuild.checkCompatibility(previous, manifest);
+        return PreviousBuild.create(
+                BuildDigest.computeDigest(file, previous.files()),
+                previous,
+                locateDirectory(EngineLocator.locateManifest(engine))
+                        .relativize(locateDirectory(file))
+                        .toString());
+    }
+
+    private static Path locateDirectory(Path manifestFile) throws IOException {
+        return manifestFile.toAbsolutePath().resolveSibling("").toRealPath();
     }
 
     public long getSeed() {

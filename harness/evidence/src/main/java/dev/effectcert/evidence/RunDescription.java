@@ -2,15 +2,18 @@ package dev.effectcert.evidence;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.UpgradeExperiments;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.secret.SecretPatterns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runId letters, digits and hyphens
  * @param laneCount the number of independent writers in each gateway; each has one stream on every shard
+ * @param upgradeFrom the build from which the upgrade experiments start; null for none
  * @param replay the only experiment of a run that has one cell and no main deployment
  * @param cellAgentCount only in data of earlier releases: how many of the agents, the last ones, held only cells
  * @param task null unless this describes one task of a run
@@ -29,6 +33,7 @@ public record RunDescription(
         String buildDigest,
         long seed,
         Manifest manifest,
+        @Nullable PreviousBuild upgradeFrom,
         Profile profile,
         int agentCount,
         int laneCount,
@@ -58,6 +63,7 @@ public record RunDescription(
                 buildDigest,
                 seed,
                 manifest,
+                null,
                 profile,
                 agentCount,
                 laneCount,
@@ -68,6 +74,16 @@ public record RunDescription(
                 null);
     }
 
+    public RunDescription withUpgradeFrom(@Nullable PreviousBuild build) {
+        ObjectNode tree = Json.MAPPER.valueToTree(this);
+        return Json.MAPPER.convertValue(tree.set("upgradeFrom", Json.MAPPER.valueToTree(build)), RunDescription.class);
+    }
+
+    /** A pass needs all of these under any profile, since the certificate names both builds. */
+    public List<Experiment> listUpgradeExperiments() {
+        return upgradeFrom == null || replay != null ? List.of() : UpgradeExperiments.listExperiments(manifest);
+    }
+
     public RunDescription withReplay(@Nullable Experiment experiment) {
         return new RunDescription(
                 runId,
@@ -75,6 +91,7 @@ public record RunDescription(
                 buildDigest,
                 seed,
                 manifest,
+                upgradeFrom,
                 profile,
                 agentCount,
                 laneCount,
@@ -93,6 +110,7 @@ public record RunDescription(
                 buildDigest,
                 seed,
                 manifest,
+                upgradeFrom,
                 profile,
                 memberCount,
                 hasMainDeployment ? laneCount : 1,
@@ -129,6 +147,7 @@ public record RunDescription(
                 buildDigest,
                 seed,
                 manifest,
+                upgradeFrom,
                 profile,
                 agentCount,
                 laneCount,
@@ -149,11 +168,11 @@ public record RunDescription(
     /** Returns a copy for publication, without the manifest's environment values and the arguments of its commands. */
     public RunDescription redactEnvironment() {
         JsonNode tree = Json.MAPPER.valueToTree(this);
-        for (JsonNode environment : tree.path("manifest").findValues("environment")) {
+        for (JsonNode environment : findEngineValues(tree, "environment")) {
             environment.properties().forEach(variable -> variable.setValue(TextNode.valueOf(SecretPatterns.REDACTED)));
         }
         for (String key : List.of("command", "readinessCommand", "arguments")) {
-            for (JsonNode value : tree.path("manifest").findValues(key)) {
+            for (JsonNode value : findEngineValues(tree, key)) {
                 if (value instanceof ArrayNode command) {
                     List<String> words =
                             command.valueStream().map(JsonNode::asText).toList();
@@ -165,7 +184,16 @@ public record RunDescription(
                 }
             }
         }
+        if (tree.path("upgradeFrom") instanceof ObjectNode previousBuild) {
+            previousBuild.put("directory", "");
+        }
         return Json.MAPPER.convertValue(tree, RunDescription.class);
+    }
+
+    private static List<JsonNode> findEngineValues(JsonNode run, String key) {
+        return Stream.of("manifest", "upgradeFrom")
+                .flatMap(field -> run.path(field).findValues(key).stream())
+                .toList();
     }
 
     /** Returns the agent that runs host group {@code group}. Agent 0 also runs the engine's services. */

@@ -25,8 +25,7 @@ final class Exclusions {
     /** The kinds of fault that no run stages. */
     private static final List<String> UNSTAGED_FAULTS = List.of(
             "Errors that a store returns in another protocol than those of PostgreSQL, Redis, HTTP and gRPC.",
-            "A loss of power that tears a write, or that undoes the creation, renaming or deletion of a file.",
-            "An upgrade, in which two versions of the engine meet.");
+            "A loss of power that tears a write, or that undoes the creation, renaming or deletion of a file.");
 
     private Exclusions() {}
 
@@ -145,6 +144,11 @@ final class Exclusions {
             exclusions.addAll(ENUMERATION_LIMITS);
         }
         exclusions.addAll(UNSTAGED_FAULTS);
+        exclusions.add(
+                run.upgradeFrom() == null
+                        ? "An upgrade, in which two versions of the engine meet: the run had no --upgrade-from."
+                        : "An upgrade from any other build than %s, an upgrade of the services or under load, and a rollback."
+                                .formatted(run.upgradeFrom().buildDigest()));
         exclusions.addAll(List.of(
                 "Child workflows, and retries, timers, signals and schedules under load.",
                 "Effects sent anywhere but to the witness. The engine is assumed to be possibly defective, not malicious.",

@@ -14,6 +14,7 @@ import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +32,13 @@ public final class SubmitCommand extends ClientCommand {
             paramLabel = "ENGINE",
             description = "As for run, or a .zip, .tar, .tar.gz or .tgz archive with an engine.yaml.")
     String engine = "";
+
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "BUILD",
+            description = "The previous release, in the form of --engine. It is uploaded too.")
+    @Nullable
+    String upgradeFrom;
 
     @Mixin
     ProfileOption profileOption = new ProfileOption();
@@ -63,7 +71,10 @@ public final class SubmitCommand extends ClientCommand {
         if (!isDryRun) {
             return super.call();
         }
-        System.out.print(BuildArchive.readSubmission(EngineLocator.locateManifest(engine), BuildText::formatListing));
+        for (String build : upgradeFrom == null ? List.of(engine) : List.of(engine, upgradeFrom)) {
+            System.out.print(
+                    BuildArchive.readSubmission(EngineLocator.locateManifest(build), BuildText::formatListing));
+        }
         return ExitCodes.PASS;
     }
 
@@ -75,15 +86,26 @@ public final class SubmitCommand extends ClientCommand {
         String profileYaml = Profiles.isBuiltIn(profile)
                 ? null
                 : YamlFiles.readTree(Path.of(profile)).toString();
-        Build build = client.uploadBuild(
-                EngineLocator.locateManifest(engine), contents -> System.err.print(BuildText.formatSummary(contents)));
+        Build build = uploadBuild(client, engine);
+        String previousBuildId =
+                upgradeFrom == null ? null : uploadBuild(client, upgradeFrom).buildId();
         try (var _ = outputDirectory == null ? null : OutputDirectories.claimDirectory(outputDirectory)) {
             return submitRun(
                     client,
                     build,
                     new RunRequest(
-                            build.buildId(), profileYaml == null ? profile : null, profileYaml, seed, idempotencyKey));
+                            build.buildId(),
+                            profileYaml == null ? profile : null,
+                            profileYaml,
+                            seed,
+                            idempotencyKey,
+                            previousBuildId));
         }
+    }
+
+    private static Build uploadBuild(LabClient client, String build) throws IOException, InterruptedException {
+        return client.uploadBuild(
+                EngineLocator.locateManifest(build), contents -> System.err.print(BuildText.formatSummary(contents)));
     }
 
     private int submitRun(LabClient client, Build build, RunRequest request) throws IOException, InterruptedException {

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 /** One run on a lab of its own, with this process as the coordinator. Confined to one thread. */
 public final class LocalRun {
     private static final String MANIFEST_PATH_FILE = "manifest-path.txt";
+    private static final String PREVIOUS_MANIFEST_PATH_FILE = "previous-manifest-path.txt";
 
     private final Instant submittedAt = Instant.now();
     private final RunDescription run;
@@ -82,6 +83,7 @@ public final class LocalRun {
                         Math.clamp(plan.getGroups().size(), 1, size.agentCount()),
                         size.laneCount(),
                         size.shardCount())
+                .withUpgradeFrom(options.loadPreviousBuild(plan.getManifest()))
                 .withReplay(replay)
                 .withSharedNetwork(
                         SharedNetwork.selectFallback(plan.getManifest(), replay == null && plan.isCertifying()));
@@ -103,14 +105,26 @@ public final class LocalRun {
                 ? OutputDirectories.lockMarker(outputDirectory)
                 : OutputDirectories.claimDirectory(outputDirectory)) {
             Files.writeString(outputDirectory.resolve(MANIFEST_PATH_FILE), manifestFile.toAbsolutePath() + "\n");
+            if (options.getUpgradeFrom() instanceof String build) {
+                Files.writeString(
+                        outputDirectory.resolve(PREVIOUS_MANIFEST_PATH_FILE),
+                        EngineLocator.locateManifest(build).toAbsolutePath() + "\n");
+            }
         }
     }
 
     /** Returns a value of {@code --engine} that selects the build of the local run in {@code outputDirectory}. */
     public static String readEngine(Path outputDirectory) throws IOException {
-        Path file = outputDirectory.resolve(MANIFEST_PATH_FILE);
+        return readOption("--engine", outputDirectory.resolve(MANIFEST_PATH_FILE));
+    }
+
+    public static String readUpgradeFrom(Path outputDirectory) throws IOException {
+        return readOption("--upgrade-from", outputDirectory.resolve(PREVIOUS_MANIFEST_PATH_FILE));
+    }
+
+    private static String readOption(String option, Path file) throws IOException {
         if (Files.notExists(file)) {
-            throw new InvalidInputException("--engine: is required, because %s does not exist".formatted(file));
+            throw new InvalidInputException("%s: is required, because %s does not exist".formatted(option, file));
         }
         return Files.readString(file).stripTrailing();
     }

@@ -36,6 +36,14 @@ public final class RunCommand implements Callable<Integer> {
     PlanOptions options = new PlanOptions();
 
     @Option(
+            names = "--upgrade-from",
+            paramLabel = "BUILD",
+            description =
+                    "The previous release, in the form of --engine. Adds the experiments of a rolling upgrade from it.")
+    @Nullable
+    String upgradeFrom;
+
+    @Option(
             names = "--output",
             paramLabel = "DIR",
             description =
@@ -82,6 +90,7 @@ public final class RunCommand implements Callable<Integer> {
                 && !Objects.requireNonNull(spec).commandLine().getParseResult().hasMatchedOption("--seed")) {
             options.setSeed(interrupted.get().seed());
         }
+        options.setUpgradeFrom(upgradeFrom);
         Plan plan = options.createPlan();
         LabSize size = LabSize.chooseSize(plan, Runtime.getRuntime().availableProcessors(), shardCount, agentCount);
         if (maxCellCount != null) {

@@ -57,6 +57,13 @@ public final class ReplayCommand implements Callable<Integer> {
     String requestedEngine;
 
     @Option(
+            names = "--upgrade-from",
+            paramLabel = "BUILD",
+            description = "The previous release, for an upgrade experiment. Default: the one that DIR was run with.")
+    @Nullable
+    String requestedUpgradeFrom;
+
+    @Option(
             names = "--output",
             paramLabel = "DIR",
             description = "A new or empty directory for the results. Default: under runs/.")
@@ -119,7 +126,8 @@ public final class ReplayCommand implements Callable<Integer> {
                     "Replaying experiment %s. %s\n".formatted(experiment.computeId(), experiment.describeExperiment()));
             Path directory = verdicts.isEmpty() ? outputDirectory : outputDirectory.resolve(experiment.computeId());
             Profile profile = run.profile().withQuietFloor(ReplayWindow.computeQuietFloor(stored, experiment));
-            RunResult result = new ExperimentReplay(engine, profile, run.seed()).runExperiment(experiment, directory);
+            RunResult result = new ExperimentReplay(engine, selectUpgradeFrom(experiment), profile, run.seed())
+                    .runExperiment(experiment, directory);
             verdicts.add(result.verdict());
             printText(ReplaySummary.formatSummary(result, isSameBuild, directory));
             if (result.verdict().outcome() == Outcome.FAIL) {
@@ -127,6 +135,13 @@ public final class ReplayCommand implements Callable<Integer> {
             }
         }
         return false;
+    }
+
+    private @Nullable String selectUpgradeFrom(Experiment experiment) throws IOException {
+        if (!experiment.hasUpgrade()) {
+            return null;
+        }
+        return requestedUpgradeFrom != null ? requestedUpgradeFrom : LocalRun.readUpgradeFrom(runDirectory);
     }
 
     private static void printText(String text) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The result that one test engine must get. Its paths are relative to the directory of its {@link Suite}.
  *
  * @param engine a value of {@code --engine}
+ * @param upgradeFrom a value of {@code --upgrade-from}
  * @param requirement the requirement that must have {@code reason}; without both, only the outcome is compared
  * @param experiment for a defect that only an experiment shows, the file of that experiment
  * @param scenarios the names of the scenarios that {@code --short} replays, each of which must give the result
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Expectation(
         String engine,
+        @Nullable String upgradeFrom,
         Outcome outcome,
         @Nullable Requirement requirement,
         @Nullable Reason reason,
@@ -30,7 +32,11 @@ record Expectation(
         @Nullable String profile) {
 
     boolean isBuiltIn() {
-        return engine.equals(EngineLocator.REFERENCE) || engine.startsWith(EngineLocator.VARIANT_PREFIX);
+        return isBuiltIn(engine);
+    }
+
+    static boolean isBuiltIn(String build) {
+        return build.equals(EngineLocator.REFERENCE) || build.startsWith(EngineLocator.VARIANT_PREFIX);
     }
 
     /** Returns the variant's name, {@code reference}, or the manifest's directory and base name, as in {@code dbos-engine}. */

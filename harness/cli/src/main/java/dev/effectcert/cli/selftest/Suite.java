@@ -86,7 +86,14 @@ record Suite(Path directory) {
         Experiment replay = Profiles.load(profile).findExperiments().isPresent()
                 ? null
                 : loadExperiment(expectation).orElse(null);
-        return new TestCase(expectation.getName(), expectation, resolveEngine(expectation), profile, replay);
+        String upgradeFrom = expectation.upgradeFrom();
+        return new TestCase(
+                expectation.getName(),
+                expectation,
+                resolveBuild(expectation.engine()),
+                upgradeFrom == null ? null : resolveBuild(upgradeFrom),
+                profile,
+                replay);
     }
 
     /** Returns the cheapest cases that {@code expectation} names, or its whole case if it names none. */
@@ -100,7 +107,7 @@ record Suite(Path directory) {
                             ? profile
                             : directory.resolve(profileFile).toString()));
         }
-        String engine = resolveEngine(expectation);
+        String engine = resolveBuild(expectation.engine());
         List<Scenario> scenarios =
                 ScenarioCatalog.listScenarios(Manifests.load(EngineLocator.locateManifest(engine)), 1);
         return scenarioNames.stream()
@@ -108,6 +115,7 @@ record Suite(Path directory) {
                         expectation.getName() + "." + name.replace('/', '.'),
                         expectation,
                         engine,
+                        null,
                         profile,
                         getScenario(scenarios, name, expectation).experiment()))
                 .toList();
@@ -124,9 +132,7 @@ record Suite(Path directory) {
                                 scenarios.stream().map(Scenario::name).toList())));
     }
 
-    private String resolveEngine(Expectation expectation) {
-        return expectation.isBuiltIn()
-                ? expectation.engine()
-                : directory.resolve(expectation.engine()).toString();
+    private String resolveBuild(String build) {
+        return Expectation.isBuiltIn(build) ? build : directory.resolve(build).toString();
     }
 }

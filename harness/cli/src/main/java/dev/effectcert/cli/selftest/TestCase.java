@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the expectation's name, followed by the scenario's if one is replayed
  * @param engine a value of {@code --engine}
+ * @param upgradeFrom a value of {@code --upgrade-from}
  * @param profile a value of {@code --profile}
  * @param replay null for a whole run
  */
@@ -15,5 +16,6 @@ record TestCase(
         String name,
         Expectation expectation,
         String engine,
+        @Nullable String upgradeFrom,
         String profile,
         @Nullable Experiment replay) {}

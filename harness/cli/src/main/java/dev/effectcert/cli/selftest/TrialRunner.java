@@ -50,7 +50,7 @@ record TrialRunner(List<Long> seeds, Path outputDirectory, boolean keepsAllOutpu
                     cases,
                     parallelism,
                     (testCase, seed, directory) -> new ExperimentReplay(
-                                    testCase.engine(), Profiles.load(testCase.profile()), seed)
+                                    testCase.engine(), testCase.upgradeFrom(), Profiles.load(testCase.profile()), seed)
                             .createRun(Objects.requireNonNull(testCase.replay()), directory)
                             .executeRun(coordinator));
         }
@@ -65,6 +65,7 @@ record TrialRunner(List<Long> seeds, Path outputDirectory, boolean keepsAllOutpu
     private RunResult executeWholeRun(TestCase testCase, long seed, Path directory)
             throws IOException, InterruptedException {
         PlanOptions options = PlanOptions.of(testCase.engine(), testCase.profile(), seed);
+        options.setUpgradeFrom(testCase.upgradeFrom());
         Plan plan = options.createPlan();
         LabSize size = LabSize.chooseSize(plan, Runtime.getRuntime().availableProcessors(), null, null);
         LocalRun run = new LocalRun(RunIds.generateId(), options, plan, size, directory);

@@ -33,6 +33,7 @@ class SuiteTest {
                         "build-broken",
                         expectation,
                         directory.resolve("build/broken.yaml").toString(),
+                        null,
                         "quick",
                         null));
     }

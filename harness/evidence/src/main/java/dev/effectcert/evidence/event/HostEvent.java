@@ -9,6 +9,9 @@ public sealed interface HostEvent extends Event {
     /** Recorded before the process is started. */
     record HostStarting(Sender sender) implements HostEvent {}
 
+    /** The incarnation that is starting is its host's first of the new build, after the previous build. */
+    record HostUpgraded(Sender sender) implements HostEvent {}
+
     /** The first successful health check. The agent keeps checking until the host exits. */
     record HostReady(Sender sender) implements HostEvent {}
 

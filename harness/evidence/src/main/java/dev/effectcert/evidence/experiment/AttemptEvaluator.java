@@ -22,6 +22,7 @@ import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostUpgraded;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
 import dev.effectcert.evidence.event.PowerEvent.PowerLost;
@@ -154,6 +155,7 @@ final class AttemptEvaluator {
         return switch (action) {
             case DELAY_MESSAGE, RACE_POLLS, STAGGER_POLLS -> MessageHeld.class;
             case DROP_MESSAGE, DROP_NEXT_REQUESTS, RESET_CONNECTIONS -> ConnectionsReset.class;
+            case UPGRADE_HOST, UPGRADE_OTHER_HOST, UPGRADE_ALL_HOSTS -> HostUpgraded.class;
             case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS -> RequestRejected.class;
             case CRASH_HOST,
                     STOP_ALL_HOSTS,

@@ -43,7 +43,13 @@ public final class Actions {
             case REJECT_REQUEST -> new RejectRequests(context, RejectRequests.Scope.REQUEST);
             case REJECT_EQUAL_REQUESTS -> new RejectRequests(context, RejectRequests.Scope.SHAPE);
             case REJECT_ALL_REQUESTS -> new RejectRequests(context, RejectRequests.Scope.ALL);
-            case STOP_ALL_HOSTS -> new FaultOnHosts(context, Fault.Kind.STOP, cell::isHostAvailable);
+            case UPGRADE_HOST -> new UpgradeHosts(context, host -> host == context.getHost());
+            case UPGRADE_OTHER_HOST -> {
+                int otherHost = chooseOtherHost(cell, context.getHost());
+                yield new UpgradeHosts(context, host -> host == otherHost);
+            }
+            case UPGRADE_ALL_HOSTS -> new UpgradeHosts(context, _ -> true);
+            case STOP_ALL_HOSTS -> new StopAllHosts(context);
             case RESET_CONNECTIONS -> new ResetConnections(context);
             case RESTART_OTHER_HOST -> endOtherHost(context, Fault.Kind.CRASH);
             case STOP_OTHER_HOST -> endOtherHost(context, Fault.Kind.STOP);

@@ -71,6 +71,9 @@ public interface Cell {
     /** Starts to hold the traffic of {@code workflow} between the members. The caller records what it does with it. */
     MemberLockstep startMemberLockstep(CellWorkflow workflow);
 
+    /** Makes the next incarnation of {@code host} run the new build, in a cell that started with the previous one. */
+    void deployNewBuild(int host);
+
     /** Sends SIGKILL to every service. Healing restarts them. */
     CellFault crashServices(int step);
 

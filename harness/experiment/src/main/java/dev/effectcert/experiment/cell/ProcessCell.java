@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.PreviousBuild;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.CellEvent.CellStarted;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
@@ -63,6 +64,7 @@ final class ProcessCell implements Cell, AutoCloseable {
     private final LinkProxy proxy;
     private final CellWorkflows workflows;
     private final CellFaults faults;
+    private final @Nullable PreviousBuild previousBuild;
     private final Queue<EvidenceRecord> records = new ConcurrentLinkedQueue<>();
 
     private volatile CellClocks clocks;
@@ -74,6 +76,7 @@ final class ProcessCell implements Cell, AutoCloseable {
         this.tasks = tasks;
         this.launcher = launcher;
         plan = context.plan();
+        previousBuild = context.share().run().upgradeFrom();
         gateway = context.gateway().openCell(number, record -> {
             // These two are most of an agent's records, and say nothing about an experiment.
             if (!(record.event() instanceof ClockMarker || record.event() instanceof CanaryPlanted)) {
@@ -107,6 +110,11 @@ final class ProcessCell implements Cell, AutoCloseable {
     void enableClockShifts(Path library, ClockMode mode) {
         clocks = new CellClocks(
                 launcher.enableClockShifts(library, mode == ClockMode.WALL_AND_MONOTONIC), getRecorder());
+    }
+
+    /** Makes the hosts start as the run's previous build. Must precede {@link #startProcesses}. */
+    void enableUpgrades() {
+        deployment.setPreviousBuild(Objects.requireNonNull(previousBuild));
     }
 
     /** Must precede {@link #startProcesses}. */
@@ -301,6 +309,11 @@ final class ProcessCell implements Cell, AutoCloseable {
     public CellFault injectFault(HostFault fault) {
         return faults.applyHostFault(
                 fault, (declared, host) -> AppliedFault.applyToHost(declared, host, plan, gateway));
+    }
+
+    @Override
+    public void deployNewBuild(int host) {
+        deployment.getHost(host).deployNewBuild();
     }
 
     @Override

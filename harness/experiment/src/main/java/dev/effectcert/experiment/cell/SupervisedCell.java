@@ -94,6 +94,10 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
      * @param powerLossProbe returns why this machine cannot stage a loss of power
      */
     public boolean enableKindOf(Job job, Supplier<Optional<String>> powerLossProbe) {
+        if (job.experiment().hasUpgrade()) {
+            cell.enableUpgrades();
+            return true;
+        }
         if (job.experiment().hasPowerLoss()) {
             powerLossFailure = powerLossProbe.get().orElse(null);
             if (powerLossFailure == null) {
@@ -190,6 +194,8 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             cell.syncDisks();
             explorer.runExperiment(experiment);
             cleanCell();
+            // An upgrade cannot be undone.
+            isClean &= !experiment.hasUpgrade();
         }
         // A stall is recorded when it ends, so the status is derived last.
         return listAttempts().getLast().status();

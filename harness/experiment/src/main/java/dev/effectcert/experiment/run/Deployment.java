@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.run;
 
+import dev.effectcert.evidence.PreviousBuild;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Topology;
@@ -46,6 +47,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     private final List<Service> services = new CopyOnWriteArrayList<>();
     private final SortedMap<Integer, Host> hosts = new ConcurrentSkipListMap<>();
     private @Nullable Members members;
+    private volatile @Nullable PreviousBuild previousBuild;
 
     /** The deployment owns {@code launcher}. {@code remoteRoutes} leads to its processes on other agents. */
     public Deployment(DeploymentContext context, EngineLauncher launcher, LinkRoutes remoteRoutes) {
@@ -65,6 +67,11 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
             services.addAll(members);
             context.tasks().runInParallel(members, Service::ensureRunning);
         }
+    }
+
+    /** Makes the hosts start as {@code build}. Must precede {@link #startHosts}. */
+    public void setPreviousBuild(PreviousBuild build) {
+        previousBuild = build;
     }
 
     public void startHosts(LinkProxy proxy, List<Integer> indexes) {
@@ -172,7 +179,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         HostLinks links = node == null
                 ? proxy.openLinks(index)
                 : proxy.openLinks(index, node.namespace().getNetwork());
-        return new Host(index, context, launcher, links, services, topology, node);
+        return new Host(index, context, launcher, links, services, topology, node, previousBuild);
     }
 
     /** Returns null if the processes share one network. */

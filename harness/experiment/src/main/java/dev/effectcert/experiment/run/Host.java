@@ -1,9 +1,11 @@
 package dev.effectcert.experiment.run;
 
+import dev.effectcert.evidence.PreviousBuild;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.HostUpgraded;
 import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.monitor.HostMonitor;
@@ -45,6 +47,12 @@ public final class Host extends Supervisor {
     private final HostClient client;
     private final HostMonitor monitor;
 
+    /** The build of the next incarnation, if that is not the run's own. */
+    private volatile @Nullable PreviousBuild previousBuild;
+
+    /** That of the latest incarnation. */
+    private volatile boolean runsPreviousBuild;
+
     Host(
             int index,
             DeploymentContext context,
@@ -52,9 +60,11 @@ public final class Host extends Supervisor {
             HostLinks links,
             List<Service> services,
             Topology topology,
-            @Nullable IsolatedNode node) {
+            @Nullable IsolatedNode node,
+            @Nullable PreviousBuild previousBuild) {
         super(launcher, context.tasks(), context.manifest().host().startTimeout(), services, node);
         this.index = index;
+        this.previousBuild = previousBuild;
         hasRemoteServices = services.isEmpty() && !context.manifest().services().isEmpty();
         this.links = links;
         this.context = context;
@@ -97,6 +107,11 @@ public final class Host extends Supervisor {
         return links;
     }
 
+    /** Takes effect at the next start. */
+    public void deployNewBuild() {
+        previousBuild = null;
+    }
+
     /** Records a stall and the waits for services that have not ended, which a seal would otherwise leave out. */
     public void recordCurrentStall() {
         monitor.recordOpenIntervals();
@@ -124,9 +139,19 @@ public final class Host extends Supervisor {
         variables.put(EnvironmentVariables.GATEWAY_TOKEN, gateway.issueCredential(sender));
         recorder.recordEvent(new HostStarting(sender));
         monitor.observeLinks(sender);
-        HostSpec spec = context.manifest().host();
+        PreviousBuild build = previousBuild;
+        if (runsPreviousBuild && build == null) {
+            recorder.recordEvent(new HostUpgraded(sender));
+        }
+        runsPreviousBuild = build != null;
+        HostSpec spec = build == null ? context.manifest().host() : build.host();
         return new EngineCommand(
-                context.namePrefix() + "host-" + index, spec.image(), spec.command(), spec.environment(), variables);
+                context.namePrefix() + "host-" + index,
+                spec.image(),
+                spec.command(),
+                spec.environment(),
+                variables,
+                build == null ? "" : build.directory());
     }
 
     /** This agent cannot see whether the services of another are restarting, and a host may exit while they are down. */

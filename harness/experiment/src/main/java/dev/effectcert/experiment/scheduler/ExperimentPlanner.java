@@ -37,7 +37,11 @@ public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
         return Stream.concat(
                         bases.stream().map(base -> new Job(base, /* traced= */ true, /* required= */ true)),
                         createJobs(
-                                Stream.concat(streamScenarios(true), untraced.stream())
+                                Stream.of(
+                                                streamScenarios(true),
+                                                untraced.stream(),
+                                                run.listUpgradeExperiments().stream())
+                                        .flatMap(experiments -> experiments)
                                         .toList(),
                                 streamScenarios(false).toList()))
                 .toList();

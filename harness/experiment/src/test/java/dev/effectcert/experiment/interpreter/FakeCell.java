@@ -389,6 +389,11 @@ final class FakeCell implements Cell, Interception {
     }
 
     @Override
+    public void deployNewBuild(int host) {
+        calls.add("deploy " + host);
+    }
+
+    @Override
     public CellFault crashServices(int step) {
         return injectFault("crash services", -1);
     }

@@ -56,6 +56,17 @@ class RejectRequestsTest {
         assertThat(cell.listEvents(RejectionsEnded.class)).isEmpty();
     }
 
+    @Test
+    void shouldStopEveryHostOnlyWellAfterThePoint() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.STOP_ALL_HOSTS, Release.AT_ONCE));
+        cell.enterGate(1, 0);
+
+        cell.advanceClock(2 * (int) cell.getStallThreshold().toMillis() - 10);
+        assertThat(cell.calls).noneMatch(call -> call.startsWith("stop"));
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("stop 0", "stop 1", "stop 2");
+    }
+
     /** An attempt that is neither applied nor inapplicable is repeated. */
     @ParameterizedTest
     @CsvSource({"NEVER, 1", "PARTLY_FORWARDED, 0"})

@@ -1,5 +1,6 @@
 package dev.effectcert.lab.agent;
 
+import dev.effectcert.evidence.PreviousBuild;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.BuildContents;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,10 +41,14 @@ public final class RunDirectories implements AutoCloseable {
     public static final Endpoint<String, Empty> REMOVE_FILES =
             new Endpoint<>("/agent/v1/remove-files", String.class, Empty.class);
 
+    /** It is within the run's own build, so the sandbox shows it. */
+    private static final String PREVIOUS_BUILD_DIRECTORY = ".effectcert-previous-build";
+
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
     /** {@code outageTimeout} is how long the agent retries while no witness node supplies the archive. */
-    public record InstallRequest(String runId, Build build, Duration outageTimeout) {}
+    public record InstallRequest(
+            String runId, Build build, @Nullable Build previousBuild, Duration outageTimeout) {}
 
     /** {@code buildDirectory} is null while the installation is in progress. */
     public record InstallResponse(@Nullable String buildDirectory) {}
@@ -61,6 +67,11 @@ public final class RunDirectories implements AutoCloseable {
         buildsDirectory = Files.createDirectories(
                 dataDirectory.resolve("builds"),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    /** Describes {@code build} as an agent installs it for an upgrade. */
+    public static PreviousBuild describePreviousBuild(Build build) {
+        return PreviousBuild.create(build.buildDigest(), build.manifest(), PREVIOUS_BUILD_DIRECTORY);
     }
 
     public Path getRunsDirectory() {
@@ -125,12 +136,23 @@ public final class RunDirectories implements AutoCloseable {
     }
 
     private Path installBuild(InstallRequest request) throws IOException, InterruptedException {
-        Build build = request.build();
         Path parent = buildsDirectory.resolve(request.runId());
         ScratchDirectory.deleteIfExists(parent);
         Path archive = Files.createDirectory(parent).resolve("build.zip");
         Path directory = parent.resolve("build");
-        fetchArchive(request, archive);
+        Set<String> names = new HashSet<>(extractBuild(request.build(), request.outageTimeout(), archive, directory));
+        if (request.previousBuild() instanceof Build previous) {
+            extractBuild(previous, request.outageTimeout(), archive, directory.resolve(PREVIOUS_BUILD_DIRECTORY))
+                    .forEach(name -> names.add(PREVIOUS_BUILD_DIRECTORY + "/" + name));
+        }
+        installedFiles.put(request.runId(), names);
+        return directory;
+    }
+
+    /** Returns the paths of the build's files and links. */
+    private Set<String> extractBuild(Build build, Duration outageTimeout, Path archive, Path directory)
+            throws IOException, InterruptedException {
+        fetchArchive(build, outageTimeout, archive);
         ArchiveExtractor.extractStoredBuild(archive, directory);
         Files.delete(archive);
         BuildContents contents = BuildScanner.scanBuild(
@@ -138,15 +160,15 @@ public final class RunDirectories implements AutoCloseable {
         if (!BuildDigest.matchesDigest(contents, build.buildDigest())) {
             throw new IOException("the extracted files have the digest " + BuildDigest.computeDigest(contents));
         }
-        installedFiles.put(request.runId(), contents.listFilesAndLinks());
-        return directory;
+        return contents.listFilesAndLinks();
     }
 
-    private void fetchArchive(InstallRequest request, Path archive) throws IOException, InterruptedException {
-        long deadlineNs = System.nanoTime() + request.outageTimeout().toNanos();
+    private void fetchArchive(Build build, Duration outageTimeout, Path archive)
+            throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + outageTimeout.toNanos();
         while (true) {
             try {
-                archives.fetchFile(request.build().archiveDigest(), archive);
+                archives.fetchFile(build.archiveDigest(), archive);
                 return;
             } catch (IOException e) {
                 if (System.nanoTime() - deadlineNs > 0) {

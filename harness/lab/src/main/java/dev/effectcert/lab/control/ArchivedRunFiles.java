@@ -92,7 +92,10 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
             throw new HttpStatusException(500, "cannot install build " + build.buildDigest() + ": its disk hangs");
         }
         RunDirectories.InstallRequest request = new RunDirectories.InstallRequest(
-                spec.runId(), build, lab.coordinator().outageTimeout());
+                spec.runId(),
+                build,
+                lab.builds().findPreviousBuild(spec).orElse(null),
+                lab.coordinator().outageTimeout());
         return Optional.ofNullable(client.callEndpoint(agent, RunDirectories.INSTALL_BUILD, request, CALL_TIMEOUT)
                 .buildDirectory());
     }

@@ -9,6 +9,7 @@ import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.coordinator.SharedJudge;
 import dev.effectcert.coordinator.StaleEpochException;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.config.LabConfig;
@@ -203,15 +204,19 @@ final class RunWorker {
         LabConfig config = lab.config();
 
         RunDescription run = new RunDescription(
-                spec.runId(),
-                lab.harnessVersion(),
-                build.buildDigest(),
-                spec.submission().seed(),
-                build.manifest(),
-                RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest())),
-                allocation.shares().size(),
-                allocation.laneCount(),
-                config.shards().size());
+                        spec.runId(),
+                        lab.harnessVersion(),
+                        build.buildDigest(),
+                        spec.submission().seed(),
+                        build.manifest(),
+                        RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest())),
+                        allocation.shares().size(),
+                        allocation.laneCount(),
+                        config.shards().size())
+                .withUpgradeFrom(lab.builds()
+                        .findPreviousBuild(spec)
+                        .map(RunDirectories::describePreviousBuild)
+                        .orElse(null));
         Placement placement = Placement.createForShards(config.listShardAddresses());
         return new RunRegistration(run, placement.encodeJson(), allocation.startedAt());
     }

@@ -1,6 +1,7 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.RunIds;
+import dev.effectcert.evidence.PreviousBuild;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunState;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Validates run requests and queues them. Thread-safe. */
 public final class SubmissionService {
@@ -72,13 +74,7 @@ public final class SubmissionService {
 
     private RunSpec createSpec(String team, RunRequest request, String requestDigest) {
         String buildId = Objects.requireNonNullElse(request.buildId(), "");
-        checks.require(Sha256.isDigest(buildId), "buildId", "must be the value that the upload of the build returned");
-        Build build = lab.builds()
-                .findBuild(team, buildId)
-                .orElseThrow(() -> new HttpStatusException(
-                        404,
-                        "team " + team + " has no build with buildId " + buildId
-                                + "; if it has expired, upload it again"));
+        Build build = getBuild(team, "buildId", buildId);
         Profile profile = loadProfile(request);
         Optional<String> shortage =
                 HeapEstimate.describeShortage(profile, Runtime.getRuntime().maxMemory());
@@ -110,9 +106,29 @@ public final class SubmissionService {
                 lab.store().addProfile(profile),
                 groupSizes,
                 request.idempotencyKey(),
-                requestDigest);
+                requestDigest,
+                findPreviousArchive(team, request, manifest));
         checkCapacity(spec);
         return spec;
+    }
+
+    private Build getBuild(String team, String field, String buildId) {
+        checks.require(Sha256.isDigest(buildId), field, "must be the value that the upload of the build returned");
+        return lab.builds()
+                .findBuild(team, buildId)
+                .orElseThrow(() -> new HttpStatusException(
+                        404,
+                        "team " + team + " has no build with buildId " + buildId
+                                + "; if it has expired, upload it again"));
+    }
+
+    private @Nullable String findPreviousArchive(String team, RunRequest request, Manifest manifest) {
+        if (request.upgradeFromBuildId() == null) {
+            return null;
+        }
+        Build previous = getBuild(team, "upgradeFromBuildId", request.upgradeFromBuildId());
+        PreviousBuild.checkCompatibility(previous.manifest(), manifest);
+        return previous.archiveDigest();
     }
 
     private Profile loadProfile(RunRequest request) {

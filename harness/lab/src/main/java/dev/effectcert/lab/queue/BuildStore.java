@@ -82,20 +82,26 @@ public final class BuildStore {
         return BUILD_FORMAT.decodeValue(session.getImmutableValue(BUILD_PREFIX + archiveDigest));
     }
 
+    public Optional<Build> findPreviousBuild(RunSpec spec) {
+        return Optional.ofNullable(spec.previousArchiveDigest()).map(this::getBuild);
+    }
+
     /** Queues a run, unless its build has expired since it was found. */
     public synchronized RunRecord queueRun(RunSpec spec) {
-        requireUnexpired(spec.archiveDigest());
+        spec.streamArchiveDigests().forEach(this::requireUnexpired);
         return runs.addRun(spec);
     }
 
     /** Expires the builds that no run has needed, and no team has uploaded, since {@code threshold}. */
     public synchronized void expireBuilds(Instant threshold) {
-        runs.listUnfinishedRuns().forEach(run -> lastUsesByDigest.put(run.spec().archiveDigest(), Instant.now()));
+        runs.listUnfinishedRuns()
+                .flatMap(run -> run.spec().streamArchiveDigests())
+                .forEach(digest -> lastUsesByDigest.put(digest, Instant.now()));
         lastUsesByDigest.values().removeIf(threshold::isAfter);
         Set<String> neededDigests = Stream.concat(
                         runs.listUnfinishedRuns(),
                         runs.listRuns().filter(run -> !getLastUse(run).isBefore(threshold)))
-                .map(run -> run.spec().archiveDigest())
+                .flatMap(run -> run.spec().streamArchiveDigests())
                 .collect(Collectors.toSet());
         for (BuildRecord build : unexpiredRecords.values()) {
             if (build.uploadedAt().isBefore(threshold)

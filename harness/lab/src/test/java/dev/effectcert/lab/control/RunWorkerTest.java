@@ -60,7 +60,8 @@ class RunWorkerTest extends RegistryFixture {
                 runs.addProfile(Profiles.parseYaml("profile", profileYaml)),
                 List.of(8),
                 null,
-                "");
+                "",
+                null);
         Allocation allocation = new Allocation(Instant.EPOCH, List.of(), 1);
         runs.addRun(spec);
         runs.updateRun("run", run -> run.withAllocation(allocation));

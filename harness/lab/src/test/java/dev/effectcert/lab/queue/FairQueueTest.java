@@ -75,7 +75,18 @@ class FairQueueTest {
         Submission submission =
                 new Submission(runId.substring(0, 1), "engine", null, "", "quick", 8 * groupCount, 1, 1);
         runs.add(RunRecord.createQueued(new RunSpec(
-                runId, advanceClock(), 1, null, submission, "", "", "", Collections.nCopies(groupCount, 8), null, "")));
+                runId,
+                advanceClock(),
+                1,
+                null,
+                submission,
+                "",
+                "",
+                "",
+                Collections.nCopies(groupCount, 8),
+                null,
+                "",
+                null)));
     }
 
     private List<String> admitRuns(int maxHosts) {

@@ -156,6 +156,20 @@ class StoresTest extends RegistryFixture {
     }
 
     @Test
+    void shouldRetainTheBuildFromWhichAQueuedRunUpgrades() {
+        Build previous = storeBuild("red", "previous", 20);
+        ObjectNode spec = Json.MAPPER.valueToTree(createSpec("run", "red", storeBuild("red", "build", 20)));
+        spec.put("previousArchiveDigest", previous.archiveDigest());
+        RunSpec queued =
+                builds.queueRun(Json.MAPPER.convertValue(spec, RunSpec.class)).spec();
+
+        builds.expireBuilds(Instant.MAX);
+
+        assertThat(builds.findBuild("red", "previous")).hasValue(previous);
+        assertThat(builds.findPreviousBuild(queued.createRerun())).hasValue(previous);
+    }
+
+    @Test
     void shouldCountTheRetentionOfABuildFromItsLastUse() {
         startRun("run", storeBuild("red", "build", 20));
         Instant finishedAt = Instant.now().plus(Duration.ofDays(2));

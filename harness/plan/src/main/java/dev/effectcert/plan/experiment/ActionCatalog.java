@@ -86,6 +86,8 @@ final class ActionCatalog {
             case CRASH_SYNCING_SERVICES -> false;
             // CapabilityEnumerator chooses their points.
             case CRASH_ALL_HOSTS, SEND_SIGNAL -> false;
+            // UpgradeExperiments lists these.
+            case UPGRADE_HOST, UPGRADE_OTHER_HOST, UPGRADE_ALL_HOSTS -> false;
             // StoreErrorEnumerator lists these.
             case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS, STOP_ALL_HOSTS -> false;
             // FaultSequences adds these after another fault.

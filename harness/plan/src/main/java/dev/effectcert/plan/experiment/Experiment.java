@@ -78,11 +78,19 @@ public record Experiment(
                 .findFirst();
     }
 
+    /** Returns whether the hosts must start as the previous build. */
+    public boolean hasUpgrade() {
+        return injections.stream().map(Injection::action).anyMatch(UpgradeExperiments.ACTIONS::contains);
+    }
+
     public boolean hasPowerLoss() {
         return Boolean.TRUE.equals(losesPower);
     }
 
     public CellKind selectCellKind() {
+        if (hasUpgrade()) {
+            return CellKind.UPGRADE;
+        }
         return switch (findClockAction().map(ActionKind::getClockMode).orElse(ClockMode.REAL)) {
             case REAL -> hasPowerLoss() ? CellKind.POWER_LOSS : CellKind.ORDINARY;
             case WALL -> CellKind.WALL_CLOCK;
@@ -99,6 +107,7 @@ public record Experiment(
         return workflow.describeShape()
                 + precondition.getSuffix()
                 + (hasPowerLoss() ? ", where each crash is a loss of power" : "")
+                + (hasUpgrade() ? ", on hosts of the previous build" : "")
                 + (computeFirstHost() == 0 ? "" : ", beginning with host " + computeFirstHost());
     }
 

@@ -42,7 +42,10 @@ class EnumeratorTest {
         List<Experiment> experiments = Enumerator.listRequired(MANIFEST, TRACE);
         List<Experiment> withScenarios = Stream.concat(
                         experiments.stream(),
-                        ScenarioCatalog.listScenarios(MANIFEST, 1).stream().map(Scenario::experiment))
+                        Stream.concat(
+                                ScenarioCatalog.listScenarios(MANIFEST, 1).stream()
+                                        .map(Scenario::experiment),
+                                UpgradeExperiments.listExperiments(MANIFEST).stream()))
                 .toList();
 
         assertThat(withScenarios)

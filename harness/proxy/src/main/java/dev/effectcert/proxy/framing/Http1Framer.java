@@ -39,8 +39,6 @@ final class Http1Framer implements Framer {
     /** AWS's JSON protocols, such as those of SQS and DynamoDB, name the operation only in this header. */
     private static final String OPERATION_HEADER = "X-Amz-Target";
 
-    private static final String REJECTION = "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n%s\r\n";
-
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
     /** The calls whose final response has not ended. */
@@ -100,7 +98,9 @@ final class Http1Framer implements Framer {
         String closeHeader = HttpUtil.isKeepAlive(call.head()) ? "" : "Connection: close\r\n";
         return new LocalRejection(
                 () -> findTurn(call.request()),
-                () -> Unpooled.copiedBuffer(REJECTION.formatted(closeHeader), StandardCharsets.US_ASCII));
+                () -> Unpooled.copiedBuffer(
+                        "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n" + closeHeader + "\r\n",
+                        StandardCharsets.US_ASCII));
     }
 
     /** A response of unknown length ends its request's wait early, but the next response still follows its last byte. */

@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.HostUpgraded;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
@@ -89,6 +90,9 @@ final class FaultDescriber {
                 new EventText(sender, Kind.DETAIL, "starting", "incarnation " + sender.incarnation() + " is starting");
             case HostReady(Sender sender) ->
                 new EventText(sender, Kind.NEUTRAL, "ready", "incarnation " + sender.incarnation() + " is ready");
+            case HostUpgraded(Sender sender) ->
+                new EventText(
+                        sender, Kind.FAULT, "upgraded", "incarnation " + sender.incarnation() + " runs the new build");
             case HostExited exit ->
                 new EventText(
                         exit.sender(),

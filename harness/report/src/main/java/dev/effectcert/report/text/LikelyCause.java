@@ -87,8 +87,14 @@ public enum LikelyCause {
     LOCK_RELEASED_EARLY(
             "A live owner gave up its lock or its connection while the body was running",
             "Keep the connection that holds the lock open, and out of any idle timeout or pool, until the step's completion is recorded."),
+    STOP_REQUEUES_FINISHED_STEP(
+            "After an error of the store, a finished step stayed marked as running, and a graceful stop ran it again",
+            "Retry each write until it succeeds. At shutdown, requeue only the steps that the store shows as unfinished."),
+    INCOMPATIBLE_RELEASES(
+            "A host of one release did not see the lease or the checkpoint of the other",
+            "Make the new release read and write the previous one's keys too, until no host of the previous release can run."),
     STORE_ERROR_MISHANDLED(
-            "A lost reply or connection to the store made the step run once too often",
+            "An error, a lost reply or a lost connection to the store made the step run once too often",
             "Make each store request idempotent and retry it. After an unknown outcome, read the step's state before requeuing or running it."),
     COMPLETION_NOT_RECORDED(
             "A healthy host sent the effect, but the step's completion was not recorded",

@@ -10,12 +10,14 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.StoreErrorEvent;
+import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
@@ -64,6 +66,9 @@ final class RepeatDiagnosis {
     private LikelyCause inferCause() {
         if (previous.attempt().executionId().equals(repeat.attempt().executionId())) {
             return LikelyCause.NEW_DELIVERY_ID;
+        }
+        if (history.findExperiment().filter(Experiment::hasUpgrade).isPresent()) {
+            return LikelyCause.INCOMPATIBLE_RELEASES;
         }
         return explainByMemberFault()
                 .or(this::explainLateRepeat)
@@ -126,6 +131,10 @@ final class RepeatDiagnosis {
         }
         if (injections.stream().anyMatch(injection -> injection.action().isClockJump())) {
             return Optional.of(LikelyCause.PERIODIC_TASK);
+        }
+        if (history.findLastIndex(RequestRejected.class) >= 0
+                && injections.stream().anyMatch(injection -> injection.action() == ActionKind.STOP_ALL_HOSTS)) {
+            return Optional.of(LikelyCause.STOP_REQUEUES_FINISHED_STEP);
         }
         int restartIndex = history.findLastIndex(event -> event.getEvent() instanceof HostExited
                 && event.hosts().contains(repeat.executor().host()));

@@ -25,7 +25,8 @@ public record RunCommands(String engine, Path outputDirectory) {
         String profile = Profiles.isBuiltIn(name) && Profiles.load(name).equals(run.profile())
                 ? name
                 : outputDirectory.resolve(PROFILE_FILE).toString();
-        return formatCommand("run", "--engine", engine, "--profile", profile, "--seed", run.seed());
+        return formatCommand("run", "--engine", engine, "--profile", profile, "--seed", run.seed())
+                + (run.upgradeFrom() == null ? "" : " --upgrade-from BUILD");
     }
 
     /** A step index alone names a step of the main deployment. */

@@ -15,6 +15,7 @@ import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
+import dev.effectcert.evidence.event.HostEvent.HostUpgraded;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.Sender;
@@ -130,6 +131,7 @@ public final class StepNarrator {
             case GateEntered entry -> describeStart(event, entry.executionId());
             case Attempt attempt when event.kind() != StepEvent.Kind.RETRY -> describeEffect(event, attempt);
             case Attempt attempt -> senders.add(attempt.sender()) ? "resent the stored effect" : "";
+            case HostUpgraded _ -> "switched to the new build";
             case HostStarting _ -> "restarted";
             case GateOpened opening -> describeGateHold(event, opening);
             case AttemptRefused refused ->

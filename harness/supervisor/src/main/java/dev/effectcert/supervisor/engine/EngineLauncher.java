@@ -218,7 +218,11 @@ public final class EngineLauncher implements AutoCloseable {
                 .map(argument -> Placeholders.expandText(argument, variables))
                 .toList();
         ProcessSpec spec = new ProcessSpec(
-                arguments, environment, buildDirectory, runDirectory.getOutputFile(name), MAX_OUTPUT_BYTES);
+                arguments,
+                environment,
+                locateWorkingDirectory(command),
+                runDirectory.getOutputFile(name),
+                MAX_OUTPUT_BYTES);
         if (namespace == null) {
             return sandbox.confineProcess(spec, command.image(), null);
         }
@@ -233,6 +237,13 @@ public final class EngineLauncher implements AutoCloseable {
                     directories.scratch().resolve("disk"));
         }
         return confinedSpec;
+    }
+
+    /** The mount namespace of a process may hide the build's directory if it runs in another one. */
+    private Path locateWorkingDirectory(EngineCommand command) throws IOException {
+        return command.directory().isEmpty()
+                ? buildDirectory
+                : buildDirectory.resolve(command.directory()).toRealPath();
     }
 
     private NodeDirectories createDirectories(String processName) {
