@@ -61,6 +61,10 @@ Shortening that sequence would tune it to one store's delay. A new sequence cras
 On Sentinel this retired 34 cells. The Sentinels' logs show `+switch-master` in 33 of them, and in no other cell. Before cells sealed by themselves, 45 idle BullMQ cells took three cores, and the last experiments ran one at a time.
 A crash of all services can cause a failover too, so it gets the same check.
 
+A cell repeats its own erased faults before it seals, and one that had failed over did not. The correct `replicated` was `runner_blocked` for it. Repeating them there is not enough: a message such as `WAIT`
+may not occur on the promoted member. So the faults of members have their own kind of cell, which holds no such fault. An ordinary cell that fails over after a crash of the services still repeats its own.
+The price is that a late duplicate, which a fault of a member arms without a failover, can be erased by a restart.
+
 ## The variants
 
 The reference store is not replicated, and stays so. `ReplicatedStore` puts two copies behind statement replication. The backup replays with a lease of zero, and the primary sends only the claims that it granted,

@@ -146,7 +146,7 @@ public final class SelftestCommand implements Callable<Integer> {
         Optional<String> need = switch (suite.loadExperiment(expectation)
                 .map(Experiment::selectCellKind)
                 .orElse(CellKind.ORDINARY)) {
-            case ORDINARY, UPGRADE -> Optional.empty();
+            case ORDINARY, UPGRADE, MEMBER_FAULTS -> Optional.empty();
             case WALL_CLOCK, WALL_AND_MONOTONIC_CLOCK ->
                 Libfaketime.findLibrary().isPresent() ? Optional.empty() : Optional.of("clock fault needs libfaketime");
             case POWER_LOSS ->

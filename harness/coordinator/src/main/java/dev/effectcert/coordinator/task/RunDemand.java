@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.plan.experiment.CellKind;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -61,7 +62,9 @@ final class RunDemand {
             return hasRoom;
         }
         int cellCount = openCellCountsByKind.getOrDefault(item.cellKind(), 0);
+        // The faults of members last long, and many end their cell.
         return cellCount == 0
+                || (hasRoom && item.cellKind().equals(CellKind.MEMBER_FAULTS.name()))
                 || (hasRoom
                         && cellCount * ITEMS_PER_SPECIAL_CELL < queuedCountsByKind.getOrDefault(item.cellKind(), 0));
     }

@@ -21,6 +21,9 @@ interface ExperimentCell {
     /** Returns whether a further job may run. */
     boolean isReusable();
 
+    /** Returns whether {@link #restageJob} may run. It may after a failover, since it adds no coverage of the services. */
+    boolean canRestage();
+
     List<RetryRules.Outcome> listOutcomes();
 
     /** Returns whether the engine, and not the lab, has made a trace of {@code base} fail. */

@@ -64,7 +64,7 @@ public final class JobRunner {
      * @param slot runs each attempt, once the machine has room for it
      */
     public void finishJobs(Consumer<Runnable> slot) {
-        while (canContinue()) {
+        while (canRestage()) {
             // A stall that began in the last attempt is recorded only once it has passed the threshold.
             Waits.sleepFor(stallThreshold.multipliedBy(2).minusNanos(System.nanoTime() - lastAttemptEndNs));
             List<Runnable> attempts = planAttempts(cell.listOutcomes());
@@ -72,7 +72,7 @@ public final class JobRunner {
                 return;
             }
             for (Runnable attempt : attempts) {
-                if (canContinue()) {
+                if (canRestage()) {
                     slot.accept(attempt);
                 }
             }
@@ -83,6 +83,7 @@ public final class JobRunner {
     private List<Runnable> planAttempts(List<RetryRules.Outcome> outcomes) {
         Map<Experiment, List<Status>> statuses = RetryRules.groupStatuses(outcomes);
         List<Runnable> corrections = finishedJobs.stream()
+                .filter(_ -> cell.isReusable())
                 .filter(job -> statuses.containsKey(job.experiment())
                         && RetryRules.needsAttempt(job, statuses.get(job.experiment())))
                 .<Runnable>map(job -> () -> cell.runJob(job))
@@ -128,6 +129,10 @@ public final class JobRunner {
 
     private boolean canContinue() {
         return !isSkipping && cell.isReusable();
+    }
+
+    private boolean canRestage() {
+        return !isSkipping && cell.canRestage();
     }
 
     private void recordPlan(List<Job> jobs) {

@@ -227,7 +227,12 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     @Override
     public boolean isReusable() {
-        return isClean && !hasFailedOver && !isStopped();
+        return canRestage() && !hasFailedOver;
+    }
+
+    @Override
+    public boolean canRestage() {
+        return isClean && !isStopped();
     }
 
     /** A failover may be irreversible, so the cell then takes no further job. */
@@ -267,7 +272,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         boolean hasCompleted = explorer.checkClean();
         cell.finishWorkflows();
         isClean = hasCompleted && !cell.isRestartBlocked();
-        hasFailedOver |= hasCompleted && cell.detectFailover();
+        hasFailedOver = hasFailedOver || (hasCompleted && cell.detectFailover());
         // They follow the first job, since the explorer takes all traffic before it for that of an idle engine.
         if (isClean && !hasRunControls) {
             runControls();

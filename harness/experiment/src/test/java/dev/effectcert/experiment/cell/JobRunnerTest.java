@@ -50,6 +50,7 @@ class JobRunnerTest {
         Status status = Status.LANDED;
         int maxJobCount = Integer.MAX_VALUE;
         boolean hasFailedTrace;
+        boolean hasFailedOver;
 
         @Override
         public boolean startCell() {
@@ -74,6 +75,11 @@ class JobRunnerTest {
 
         @Override
         public boolean isReusable() {
+            return canRestage() && !hasFailedOver;
+        }
+
+        @Override
+        public boolean canRestage() {
             return outcomes.size() < maxJobCount;
         }
 
@@ -147,6 +153,18 @@ class JobRunnerTest {
         runner.finishJobs(Runnable::run);
 
         assertThat(cell.outcomes).extracting(Outcome::status).containsExactly(Status.LAB_NOISE, Status.LANDED);
+    }
+
+    @Test
+    void shouldRestageButTakeNoJobAfterAFailover() {
+        runner.runJob(RESET);
+        runner.runJob(createJob(GATE, ActionKind.CRASH_SERVICES, true));
+        cell.hasFailedOver = true;
+
+        assertThat(runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true))).isEqualTo(JobReport.RETRY);
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.restaged).containsExactly(RESET.experiment());
     }
 
     @Test

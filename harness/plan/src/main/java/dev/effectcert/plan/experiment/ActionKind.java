@@ -82,6 +82,14 @@ public enum ActionKind {
         };
     }
 
+    /** Returns whether the action hits one member of a service, or the links between members. */
+    public boolean hitsMembers() {
+        return switch (this) {
+            case CRASH_MEMBER, PAUSE_MEMBER, ISOLATE_MEMBER, HOLD_MEMBER_LINKS -> true;
+            default -> crashesAfterHold();
+        };
+    }
+
     /** Returns whether the action is two faults: a hold of the links between members, and then a crash. */
     public boolean crashesAfterHold() {
         return this == CRASH_UNREPLICATED_MEMBER || this == FAIL_OVER_UNREPLICATED_MEMBER;

@@ -5,6 +5,8 @@ public enum CellKind {
     ORDINARY,
     /** Its hosts start as the previous build, and it runs one experiment. */
     UPGRADE,
+    /** It starts like an ordinary one. Any of its experiments may end it with a failover, before it could repeat another. */
+    MEMBER_FAULTS,
     WALL_CLOCK,
     WALL_AND_MONOTONIC_CLOCK,
     /** Each crash drops the unsynced writes in the data directory of its process. */

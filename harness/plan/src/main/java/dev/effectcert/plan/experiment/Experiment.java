@@ -92,7 +92,15 @@ public record Experiment(
             return CellKind.UPGRADE;
         }
         return switch (findClockAction().map(ActionKind::getClockMode).orElse(ClockMode.REAL)) {
-            case REAL -> hasPowerLoss() ? CellKind.POWER_LOSS : CellKind.ORDINARY;
+            case REAL -> {
+                if (hasPowerLoss()) {
+                    yield CellKind.POWER_LOSS;
+                }
+                yield injections.stream()
+                                .anyMatch(injection -> injection.action().hitsMembers())
+                        ? CellKind.MEMBER_FAULTS
+                        : CellKind.ORDINARY;
+            }
             case WALL -> CellKind.WALL_CLOCK;
             case WALL_AND_MONOTONIC -> CellKind.WALL_AND_MONOTONIC_CLOCK;
         };

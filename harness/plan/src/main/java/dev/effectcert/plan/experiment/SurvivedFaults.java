@@ -16,11 +16,8 @@ public final class SurvivedFaults {
             ActionKind.STOP_OTHER_HOST,
             ActionKind.STOP_ALL_HOSTS,
             ActionKind.CRASH_ALL_HOSTS);
-    private static final Set<ActionKind> IDLE_CONNECTION_ENDS = EnumSet.of(
-            ActionKind.RESET_CONNECTIONS,
-            ActionKind.CRASH_SERVICES,
-            ActionKind.CRASH_MEMBER,
-            ActionKind.CRASH_UNREPLICATED_MEMBER);
+    private static final Set<ActionKind> IDLE_CONNECTION_ENDS =
+            EnumSet.of(ActionKind.RESET_CONNECTIONS, ActionKind.CRASH_SERVICES);
 
     private SurvivedFaults() {}
 

@@ -83,6 +83,14 @@ class MemberEnumeratorTest {
     }
 
     @Test
+    void shouldKeepTheFaultsOfMembersOffOrdinaryCells() throws IOException {
+        assertThat(listRequired(REPLICATED_STORE))
+                .filteredOn(experiment -> experiment.selectCellKind() == CellKind.ORDINARY)
+                .isNotEmpty()
+                .noneMatch(experiment -> experiment.describeExperiment().contains("member"));
+    }
+
+    @Test
     void shouldLetAReplicatedStoreCertify() throws IOException {
         assertThat(Plan.create(1, Profiles.load("certification"), loadManifest(REPLICATED_STORE))
                         .isCertifying())

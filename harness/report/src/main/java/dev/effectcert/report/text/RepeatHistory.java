@@ -27,7 +27,6 @@ record RepeatHistory(Plan plan, List<StepEvent> events, StepExecution previous, 
                 : Optional.of(((ExperimentStarted) events.get(index).getEvent()).experiment());
     }
 
-    /** Lists the faults of {@link #findExperiment} whose points had been reached when the repeat started. */
     /** Returns whether more than one member has served the workflow. */
     boolean hasChangedMember() {
         return events.stream()
@@ -39,6 +38,7 @@ record RepeatHistory(Plan plan, List<StepEvent> events, StepExecution previous, 
                 > 1;
     }
 
+    /** Lists the faults of {@link #findExperiment} whose points had been reached when the repeat started. */
     List<Injection> listReachedInjections() {
         List<Injection> reached = new ArrayList<>();
         findExperiment().ifPresent(experiment -> {
