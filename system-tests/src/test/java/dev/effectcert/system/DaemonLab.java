@@ -177,7 +177,9 @@ final class DaemonLab implements AutoCloseable {
         closeCoordinator();
         coordinator = new TaskCoordinator(
                 acquireContext(),
-                (_, offered) -> new AgentCapacity(offered.slotCount(), offered.maxTaskCount(), Integer.MAX_VALUE, 4));
+                // The agent with the most room is the first member of a main task.
+                (agent, offered) -> new AgentCapacity(
+                        offered.slotCount(), offered.maxTaskCount(), agent.equals(agents.getFirst()) ? 2000 : 1000, 4));
         agents.forEach(coordinator::addAgent);
         var _ = coordinator.startLoop();
         return coordinator;

@@ -2,7 +2,6 @@ package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.coordinator.CrashCounter.Task;
-import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
@@ -235,10 +234,7 @@ public final class RunExecution implements AutoCloseable {
         files.recordPublication(verdict);
         reporter.reportPublished(verdict.outcome());
         Bundle evidence = judgedEvidence != null ? judgedEvidence : restoreEvidence();
-        String abortCause = coordinator
-                .getStore()
-                .findRun(run.runId())
-                .map(ScheduledRun::abortCause)
+        String abortCause = tasks.findAbortCause()
                 // A pass proves that the agents had sealed their evidence before the failure.
                 .filter(_ -> verdict.outcome() != Outcome.PASS)
                 .orElse(null);

@@ -15,6 +15,7 @@ import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.task.JudgedTask;
 import dev.effectcert.witness.WitnessClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,8 @@ public final class RunJudge implements AutoCloseable {
     private static final int PAUSE_FACTOR = 3;
     // About 50 times what the largest profile needs.
     private static final Duration JUDGMENT_TIMEOUT = Duration.ofMinutes(30);
+
+    private static final int MAX_CONCURRENT_EXPORTS = 16;
 
     private final WitnessClient witness;
     private final BundleWriter writer;
@@ -113,11 +118,16 @@ public final class RunJudge implements AutoCloseable {
 
     /** Writes the bundle of {@code fencedTasks}, which are all the tasks of the run. Blocks. */
     public Bundle exportEvidence(Collection<TaskRecord> fencedTasks) throws IOException {
-        List<Bundle> tasks = new ArrayList<>();
-        for (TaskRecord task : fencedTasks) {
-            tasks.add(getExporter(task).exportSealed(task.seals(), outageTimeout));
+        // Each export can wait for a shard that is down.
+        try {
+            return writer.writeTasks(fencedTasks.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            MAX_CONCURRENT_EXPORTS,
+                            task -> Uncheck.get(() -> getExporter(task).exportSealed(task.seals(), outageTimeout))))
+                    .toList());
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
-        return writer.writeTasks(tasks);
     }
 
     /** Judges those tasks of {@code evidence} that {@link #judgeTask} has not, and combines all. The caller limits its time. */

@@ -72,6 +72,15 @@ final class RunTasks {
         return store.findRun(runId).map(ScheduledRun::outcome).isPresent();
     }
 
+    /** A cancellation has aborted nothing if each task still had its quiet window. */
+    Optional<String> findAbortCause() {
+        List<TaskRecord> tasks = store.listTasks(runId);
+        boolean areAllSealed = !tasks.isEmpty() && tasks.stream().allMatch(TaskRecord::hasCompleteSeal);
+        return store.findRun(runId)
+                .map(ScheduledRun::abortCause)
+                .filter(cause -> !(areAllSealed && cause.equals(CANCELLATION)));
+    }
+
     /** Returns once every task is judged and no item is queued. An exception leaves the tasks running. */
     void runTasks(TaskCalls calls) throws IOException, InterruptedException {
         int executionIndex = files.countStarts();

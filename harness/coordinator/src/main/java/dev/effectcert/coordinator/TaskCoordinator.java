@@ -28,6 +28,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -52,8 +54,9 @@ public final class TaskCoordinator implements AutoCloseable {
     private final Map<String, RunPorts> runs = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
-    private final ScheduledExecutorService loopThread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("task-loop").factory());
+    // A caller learns of the loop's end from termination, so a later request is dropped.
+    private final ScheduledExecutorService loopThread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("task-loop").factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     /** Loads the stored tasks. {@code capacityLimit} maps what an agent offers to what may be used, and must not block. */
     public TaskCoordinator(
