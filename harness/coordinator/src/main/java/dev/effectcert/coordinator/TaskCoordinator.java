@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -104,7 +105,7 @@ public final class TaskCoordinator implements AutoCloseable {
             CompletableFuture.anyOf(callLoop(() -> loop.removeRun(runId)), termination)
                     .get();
         } catch (ExecutionException e) {
-            throw translateFailure(e.getCause());
+            throw translateFailure(Objects.requireNonNull(e.getCause()));
         }
         store.deleteRun(runId);
     }
@@ -178,7 +179,7 @@ public final class TaskCoordinator implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> callLoop(Supplier<CompletableFuture<T>> call) {
-        return CompletableFuture.supplyAsync(call, loopThread).thenCompose(Function.identity());
+        return CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, loopThread);
     }
 
     private static RuntimeException translateFailure(Throwable failure) {
