@@ -20,6 +20,7 @@ from audit.client.prober import OWNER_TEAM, Prober
 from audit.client.record_log import RecordLog
 from audit.client.recorder import Recorder
 from audit.client.replay import replay_findings
+from audit.client.resumption import probe_resumption
 from audit.client.submission import (
     CELL_WORKLOADS,
     EXHAUSTIVE_WORKLOAD,
@@ -30,12 +31,17 @@ from audit.client.submission import (
 from audit.lab.local_lab import RECORDER_SOCKET, LocalLab
 from audit.lab.network import CLIENT_ADDRESS
 from audit.lab.schedule import Schedule
+from audit.lab.stage_schedule import StageSchedule
 from audit.lab.targeted_schedule import TargetedSchedule
 from audit.lab.upgrade import probe_released_data
 
 LAUNCHER = Path(__file__).parent.parent / "effectcert"
 # These groups mostly wait and need no other round's runs, so each runs at the same time in a lab of its own.
-SEPARATE_ROUND_GROUPS = [{Round.SLOW_DISK, Round.CANCELLATIONS, Round.UPGRADE}, {Round.CELL_AGENTS}]
+SEPARATE_ROUND_GROUPS = [
+    {Round.SLOW_DISK, Round.CANCELLATIONS, Round.UPGRADE},
+    {Round.AGENTS},
+    {Round.COORDINATORS, Round.RESUMPTION},
+]
 
 
 def print_round(*names: Round) -> None:
@@ -70,7 +76,8 @@ def audit_local_lab(options: argparse.Namespace, rounds: list[Round]) -> int:
     lab = LocalLab(options.effectcert.resolve(), output_directory / "lab")
     log = RecordLog(records_directory / "faults.jsonl")
     shard_names = [[node.name for node in shard] for shard in lab.shards]
-    log.append_record("topology", shards=shard_names, agents=[node.name for node in lab.agents + lab.cell_agents])
+    agent_names = [node.name for node in (*lab.agents, *lab.cell_agents, lab.late_agent)]
+    log.append_record("topology", shards=shard_names, agents=agent_names)
     log.append_record("rounds", names=rounds)
     shutil.copy(lab.credentials_directory / "public-key.pem", records_directory)
     recorder = Recorder(records_directory / "hosts.jsonl", RECORDER_SOCKET)
@@ -82,15 +89,18 @@ def audit_local_lab(options: argparse.Namespace, rounds: list[Round]) -> int:
     prober = Prober(client, probe_log, clients_directory, records_directory)
     schedule = Schedule(options.seed, lab, client, prober, log)
     targeted_schedule = TargetedSchedule(options.seed, lab, client, prober, log)
+    stage_schedule = StageSchedule(options.seed, lab, client, prober, log)
     tasks: list[tuple[set[Round], Callable[[], None]]] = [
         ({Round.SLOW_DISK}, targeted_schedule.run_slow_disk_round),
         ({Round.CANCELLATIONS}, targeted_schedule.run_cancellations_round),
-        ({Round.CELL_AGENTS}, targeted_schedule.run_cell_agents_round),
+        ({Round.AGENTS}, stage_schedule.run_agents_round),
+        ({Round.COORDINATORS}, stage_schedule.run_coordinators_round),
         ({Round.CELLS, Round.VARIANTS}, lambda: schedule.run_tolerated_rounds(rounds)),
         ({Round.CELLS}, lambda: replay_findings(probe_log, records_directory)),
         ({Round.OUTAGES}, schedule.run_outages_round),
         ({Round.RESTART}, schedule.run_restart_round),
         ({Round.ROLLBACK}, schedule.run_rollback_round),
+        ({Round.RESUMPTION}, lambda: probe_resumption(probe_log, output_directory / "resumed", options.seed)),
         ({Round.UPGRADE}, lambda: probe_released_data(probe_log, output_directory / "released")),
     ]
     # A timeout is in the records, so the checker reports it.

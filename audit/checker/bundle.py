@@ -3,77 +3,28 @@
 import hashlib
 import itertools
 import json
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from audit.checker.stream_reader import Attempt, EvidenceRecord, Stream, StreamFormatError, decode_stream
+from audit.checker.stream_reader import EvidenceRecord, Stream, StreamFormatError, decode_stream
+from audit.checker.task import Task
 from audit.engine.settings import JsonObject
 
 
 @dataclass
 class Bundle:
-    records: dict[tuple[int, int], EvidenceRecord] = field(default_factory=dict)
+    # In the order of their numbers.
+    tasks: list[Task] = field(default_factory=list)
     # Contradictions of the bundle format.
     alterations: list[str] = field(default_factory=list)
-    # Reasons why the evidence of an intact bundle is incomplete.
+    # Reasons why an intact bundle may lack an acknowledged record. A lost task is none.
     defects: list[str] = field(default_factory=list)
     # Computed from the bytes of schedule.json.
     schedule_digest: str = ""
-    # The steps of the main deployment's closing workflows, from schedule.json.
-    planned_closing_steps: set[int] = field(default_factory=set)
-    # The deployment that `find_records` and `find_engine_attempts` read. None is the main one.
-    cell: int | None = None
 
     def find_records(self, type_name: str) -> list[EvidenceRecord]:
-        return [record for record in self._list_own_records() if record.type_name == type_name]
-
-    def find_run_records(self, type_name: str) -> list[EvidenceRecord]:
-        """Reads every deployment."""
-        return [record for record in self.records.values() if record.type_name == type_name]
-
-    def find_dropped_agents(self) -> set[int]:
-        return {record.event["agent"] for record in self.find_run_records("AgentDropped") if record.agent == 0}
-
-    def find_final_confirmations(self) -> list[EvidenceRecord]:
-        """Returns each `SealConfirmed` that is the last record of its agent, or its last one before its seal."""
-        sealed_agents = {record.agent for record in self.find_records("Sealed")}
-        last_records = {
-            agent: record
-            for (agent, _), record in sorted(self.records.items())
-            if agent not in sealed_agents or record.type_name == "SealConfirmed"
-        }
-        return [record for record in last_records.values() if record.type_name == "SealConfirmed"]
-
-    def find_closing_attempts(self) -> set[Attempt]:
-        """Returns the attempts of the workflows that follow the quiet window, in every deployment."""
-        steps: set[tuple[int | None, int]] = {(None, step) for step in self.planned_closing_steps}
-        for record in self.find_run_records("WorkflowDeclared"):
-            workflow = record.event["workflow"]
-            if workflow.get("purpose") == "closing":
-                steps.update((record.cell, workflow["firstStep"] + index) for index in range(workflow["stepCount"]))
-        records = self.find_run_records("Attempt")
-        return {item.attempt for item in records if item.attempt and (item.cell, item.event.get("step")) in steps}
-
-    def find_attempt_times(self, agent: int) -> list[int]:
-        """Returns when `agent` recorded each attempt that restarts the quiet window, in ascending nanoseconds."""
-        closing_attempts = self.find_closing_attempts()
-        records = (
-            item for item in self.records.values() if item.agent == agent and item.attempt not in closing_attempts
-        )
-        return sorted(
-            record.time_ns
-            for record in records
-            if record.type_name == "AttemptRefused" or (record.attempt and record.attempt.host >= 0)
-        )
-
-    def find_engine_attempts(self) -> list[Attempt]:
-        return [record.attempt for record in self._list_own_records() if record.attempt and record.attempt.host >= 0]
-
-    def list_cells(self) -> list[int]:
-        return sorted({record.cell for record in self.records.values() if record.cell is not None})
-
-    def _list_own_records(self) -> list[EvidenceRecord]:
-        return [record for record in self.records.values() if record.cell == self.cell]
+        return [record for task in self.tasks for record in task.find_records(type_name)]
 
 
 def compute_digest(content: bytes) -> str:
@@ -86,38 +37,50 @@ def read_bundle(evidence_directory: Path) -> Bundle:
     run_content = (evidence_directory / "run.json").read_bytes()
     run = json.loads(run_content)
     index = json.loads((evidence_directory / "seals.json").read_bytes())
-    if (index["formatVersion"], index.get("recordVersion")) not in ((3, 2), (4, 2), (5, 2)):
+    if (index["formatVersion"], index.get("recordVersion")) != (5, 2):
         raise ValueError(f"{evidence_directory}: unsupported formatVersion {index['formatVersion']}")
     if index["runDigest"] != compute_digest(run_content):
         bundle.alterations.append("run.json does not match runDigest")
     if index["scheduleDigest"] != bundle.schedule_digest:
         bundle.alterations.append("schedule.json does not match scheduleDigest")
-    else:
-        bundle.planned_closing_steps = _list_closing_steps(json.loads(schedule_content)["workflows"])
-    defects: list[tuple[int, str]] = []
-    for agent, lane, shard in itertools.product(*(range(run[f"{key}Count"]) for key in ("agent", "lane", "shard"))):
+        return bundle
+    main_closing_steps = _list_closing_steps(json.loads(schedule_content)["workflows"])
+    for entry in sorted(index["tasks"], key=lambda entry: entry["number"]):
+        task = _read_task(bundle, evidence_directory, run, entry)
+        task.closing_steps = main_closing_steps if task.is_main else _list_declared_closing_steps(task)
+        bundle.tasks.append(task)
+    return bundle
+
+
+def _read_task(bundle: Bundle, evidence_directory: Path, run: JsonObject, entry: JsonObject) -> Task:
+    """Adds the problems of the task that `entry` of the index describes to `bundle`."""
+    task = Task(entry["number"], entry["hasMainDeployment"])
+    counts = entry["agentCount"], run["laneCount"] if task.is_main else 1, run["shardCount"]
+    for agent, lane, shard in itertools.product(*map(range, counts)):
         name = f"agent{agent}-lane{lane}-shard{shard}"
+        path = f"task-{task.number}/{name}.stream"
         try:
-            stream = decode_stream((evidence_directory / f"{name}.stream").read_bytes(), run["runId"], name)
+            stream = decode_stream((evidence_directory / path).read_bytes(), f"{run['runId']}-t{task.number}", name)
         except (StreamFormatError, FileNotFoundError) as error:
-            bundle.alterations.append(f"{name}: {error}")
+            bundle.alterations.append(f"{path}: {error}")
             continue
         stream_key = {"agent": agent, "lane": lane, "shard": shard}
-        if not _contains_end(index["exported"], stream_key, stream):
-            bundle.alterations.append(f"{name} does not end where the index says")
-        if not _contains_end(index["seals"], stream_key, stream):
-            bundle.defects.append(f"{name} does not end at its seal")
-        elif not stream.is_closed:
-            defects.append((agent, f"{name} is not closed at its seal"))
-        _merge_records(bundle, name, stream)
-    defects += [(agent, f"agent {agent} has a gap") for agent in range(run["agentCount"]) if _has_gap(bundle, agent)]
-    # Only an agent that holds nothing but cells may be dropped, or lost after its confirmation. Those come last.
-    first_cell_agent = run["agentCount"] - run.get("cellAgentCount", 0)
-    lost_agents = bundle.find_dropped_agents() | {
-        agent for agent, _ in defects if not _has_gap(bundle, agent, "SealConfirmed")
-    }
-    bundle.defects += [defect for agent, defect in defects if agent < first_cell_agent or agent not in lost_agents]
-    return bundle
+        if not _contains_end(entry["exported"], stream_key, stream):
+            bundle.alterations.append(f"{path} does not end where the index says")
+        if not _contains_end(entry["seals"], stream_key, stream):
+            bundle.defects.append(f"{path} does not end at its seal")
+        task.is_closed &= stream.is_closed
+        bundle.alterations += (f"{path} {problem}" for problem in _merge_records(task, stream))
+    if task.is_closed:
+        agents = (agent for agent in range(entry["agentCount"]) if _has_gap(task, agent))
+        bundle.defects += (f"agent {agent} of task {task.number} has a gap" for agent in agents)
+    return task
+
+
+def _list_declared_closing_steps(cell: Task) -> set[int]:
+    workflows = (record.event["workflow"] for record in cell.find_records("WorkflowDeclared"))
+    closing_workflows = (workflow for workflow in workflows if workflow.get("purpose") == "closing")
+    return {workflow["firstStep"] + index for workflow in closing_workflows for index in range(workflow["stepCount"])}
 
 
 def _list_closing_steps(columns: JsonObject) -> set[int]:
@@ -128,19 +91,19 @@ def _list_closing_steps(columns: JsonObject) -> set[int]:
 
 
 def _contains_end(ends: list[JsonObject], stream_key: JsonObject, stream: Stream) -> bool:
-    expected = (stream_key, stream.batch_count, f"sha256:{stream.chain_hash.hex()}")
-    return any((end["stream"], end["batchCount"], end["chainHash"]) == expected for end in ends)
+    expected = {"stream": stream_key, "batchCount": stream.batch_count, "closedByWriter": stream.is_closed}
+    return expected | {"chainHash": f"sha256:{stream.chain_hash.hex()}"} in ends
 
 
-def _merge_records(bundle: Bundle, stream_name: str, stream: Stream) -> None:
+def _merge_records(task: Task, stream: Stream) -> Iterator[str]:
     if len({record.sequence for record in stream.records}) != len(stream.records):
-        bundle.alterations.append(f"{stream_name} contains a record id twice")
+        yield "contains a record id twice"
     for record in stream.records:
-        if bundle.records.setdefault((record.agent, record.sequence), record) != record:
-            bundle.alterations.append(f"record {record.agent}:{record.sequence} differs between streams")
+        if task.records.setdefault((record.agent, record.sequence), record) != record:
+            yield f"has record {record.agent}:{record.sequence}, which differs between streams"
 
 
-def _has_gap(bundle: Bundle, agent: int, last_type_name: str = "Sealed") -> bool:
-    sequences = sorted(sequence for record_agent, sequence in bundle.records if record_agent == agent)
+def _has_gap(task: Task, agent: int) -> bool:
+    sequences = sorted(sequence for record_agent, sequence in task.records if record_agent == agent)
     is_gapless = bool(sequences) and sequences == list(range(len(sequences)))
-    return not is_gapless or bundle.records[agent, sequences[-1]].type_name != last_type_name
+    return not is_gapless or task.records[agent, sequences[-1]].type_name != "Sealed"

@@ -1,5 +1,6 @@
 """Applies every check to a history."""
 
+import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -17,26 +18,31 @@ from audit.checker import (
     probes,
     reproducibility,
     scenarios,
+    scheduling,
     vacuity,
 )
 from audit.checker.history import History, Run
+from audit.checker.task import Task
 from audit.engine.settings import JsonObject
 
-DEPLOYMENT_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
+TASK_CHECKS: list[Callable[[History, Run, Task], Iterator[str]]] = [
     durability.check_acked_attempts_stored,
     durability.check_stored_attempts_sent,
     durability.check_ack_needs_majority,
     durability.check_refusals_stored,
     durability.check_valid_requests_accepted,
+    finality.check_quiet_window,
+    finality.check_recorded_quiet_window,
+    finality.check_hosts_outlive_quiet_window,
+    finality.check_closing_workflow_follows_window,
     accuracy.check_no_missed_duplicate,
+    experiments.check_one_experiment_at_a_time,
+    scheduling.check_lost_task_has_cause,
 ]
 RUN_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
     durability.check_effect_counts,
     overlap.check_pass_needs_overlap,
     overlap.check_proven_races_observed,
-    finality.check_quiet_window,
-    finality.check_recorded_quiet_window,
-    finality.check_hosts_outlive_quiet_window,
     finality.check_provisional_violation_never_passes,
     accuracy.check_no_invented_violation,
     accuracy.check_every_repeat_reported,
@@ -50,7 +56,10 @@ RUN_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
     experiments.check_pass_needs_every_experiment,
     experiments.check_pass_needs_every_point,
     experiments.check_experiment_counts,
-    experiments.check_one_experiment_at_a_time,
+    scheduling.check_pass_needs_sealed_main_task,
+    scheduling.check_sealed_main_task_not_repeated,
+    scheduling.check_sealed_experiments_not_repeated,
+    scheduling.check_task_counts,
     integrity.check_bundle_format,
     integrity.check_stored_schedule,
     integrity.check_rules_version,
@@ -66,6 +75,7 @@ HISTORY_CHECKS: list[Callable[[History], Iterator[str]]] = [
     reproducibility.check_seed_fixes_outcome,
     experiments.check_seed_fixes_experiments,
     cancellation.check_dequeued_runs_never_start,
+    scheduling.check_late_agents_get_work,
     isolation.check_sandbox,
     probes.check_team_isolation,
     probes.check_invalid_requests_refused,
@@ -73,6 +83,7 @@ HISTORY_CHECKS: list[Callable[[History], Iterator[str]]] = [
     probes.check_purge,
     probes.check_rollback,
     probes.check_replay,
+    probes.check_resumption,
     probes.check_released_data,
     probes.check_offline_verification,
     liveness.check_submissions_run_once,
@@ -89,28 +100,32 @@ class Violation(NamedTuple):
 
 
 def find_violations(history: History) -> list[Violation]:
-    return [
-        Violation(run_check.__name__, f"run {run.run_id} ({run.submission.name}): {message}")
-        for run_check in DEPLOYMENT_CHECKS + RUN_CHECKS
-        for run in history.runs
-        for deployment in (run.list_deployments() if run_check in DEPLOYMENT_CHECKS else [run])
-        for message in run_check(history, deployment)
-    ] + [Violation(check.__name__, message) for check in HISTORY_CHECKS for message in check(history)]
+    violations = []
+    for run in history.runs:
+        prefix = f"run {run.run_id} ({run.submission.name})"
+        for task, task_check in itertools.product(run.tasks, TASK_CHECKS):
+            messages = task_check(history, run, task)
+            violations += [Violation(task_check.__name__, f"{prefix}, task {task.number}: {text}") for text in messages]
+        for run_check in RUN_CHECKS:
+            violations += [Violation(run_check.__name__, f"{prefix}: {text}") for text in run_check(history, run)]
+    return violations + [Violation(check.__name__, text) for check in HISTORY_CHECKS for text in check(history)]
 
 
 def summarize_history(history: History) -> JsonObject:
-    deployments = [deployment for run in history.runs for deployment in run.list_deployments()]
+    tasks = [task for run in history.runs for task in run.tasks]
     return {
         "rounds": sorted(history.rounds),
         "runs": dict(Counter(run.outcome for run in history.runs)),
         "runs with incomplete evidence": sum(bool(run.bundle.defects) for run in history.runs),
-        "cells": len(deployments) - len(history.runs),
-        "attempts at experiments": sum(len(run.bundle.find_run_records("ExperimentStarted")) for run in history.runs),
-        "dropped agents": sum(len(run.bundle.find_dropped_agents()) for run in history.runs),
-        "gateway requests": sum(len(run.calls) for run in deployments),
-        "acknowledged attempts": sum(len(run.find_acked_effects()) for run in deployments),
-        "attempts refused by experiments": sum(len(run.bundle.find_records("AttemptRefused")) for run in deployments),
-        "requests refused after a seal": sum(call.status == 410 for run in history.runs for call in run.calls),
+        "tasks": dict(
+            Counter(f"{'lost' if task.is_lost else 'sealed'} {'main' if task.is_main else 'cell'}" for task in tasks)
+        ),
+        "attempts at experiments": sum(len(task.find_records("ExperimentStarted")) for task in tasks),
+        "gateway requests": sum(len(task.calls) for task in tasks),
+        "acknowledged attempts": sum(len(task.find_acked_effects()) for task in tasks),
+        "acknowledged attempts of lost tasks": sum(len(task.find_acked_effects()) for task in tasks if task.is_lost),
+        "attempts refused by experiments": sum(len(task.find_records("AttemptRefused")) for task in tasks),
+        "requests refused after a seal": sum(call.status == 410 for task in tasks for call in task.calls),
         "probes": len(history.probes),
         "lab reads": len(history.reads),
         "faults": dict(Counter(fault.kind for fault in history.faults)),

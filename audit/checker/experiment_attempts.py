@@ -1,10 +1,10 @@
-"""Splits the records of a run's cells into attempts at experiments."""
+"""Splits the records of a cell into attempts at experiments."""
 
 import json
 from dataclasses import dataclass
 
-from audit.checker.bundle import Bundle
 from audit.checker.stream_reader import EvidenceRecord
+from audit.checker.task import Task
 from audit.engine.settings import JsonObject
 
 
@@ -34,6 +34,13 @@ class ExperimentAttempt:
         applied = self.find_values("PointReached", "injection") & self.find_values("ActionApplied", "injection")
         return self.has_ended and applied == set(range(len(self.experiment["injections"])))
 
+    def has_landed(self) -> bool:
+        if not self.has_applied_every_action() or self.find_missed_faults():
+            return False
+        stalls = (stall for record in self.find_records("ActionApplied") for stall in self.find_stalls_before(record))
+        # An earlier fault of the experiment can itself stall a host.
+        return all(stall.type_name == "HostStalled" for stall in stalls)
+
     def find_missed_faults(self) -> list[JsonObject]:
         faults = (record.event["fault"] for record in self.find_records("FaultDeclared"))
         return [fault for fault in faults if fault["id"] not in self.find_values("FaultLanded", "fault")]
@@ -48,20 +55,18 @@ def format_key(value: JsonObject) -> str:
     return json.dumps(value, sort_keys=True)
 
 
-def list_experiment_attempts(bundle: Bundle) -> list[ExperimentAttempt]:
-    """Omits the attempts of dropped agents, which cover nothing because their cells had no quiet window."""
-    dropped_agents = bundle.find_dropped_agents()
-    records = [record for _, record in sorted(bundle.records.items()) if record.agent not in dropped_agents]
+def list_experiment_attempts(task: Task) -> list[ExperimentAttempt]:
+    records = [record for _, record in sorted(task.records.items())]
     stalls = [record for record in records if record.type_name.endswith("Stalled")]
     attempts: list[ExperimentAttempt] = []
-    last_attempts: dict[int | None, ExperimentAttempt] = {}
     for record in records:
         if record.type_name == "ExperimentStarted":
-            own_stalls = [
-                stall for stall in stalls if stall.agent == record.agent and stall.cell in (None, record.cell)
-            ]
-            last_attempts[record.cell] = ExperimentAttempt([record], own_stalls)
-            attempts.append(last_attempts[record.cell])
-        elif (attempt := last_attempts.get(record.cell)) and not attempt.has_ended:
-            attempt.records.append(record)
+            attempts.append(ExperimentAttempt([record], stalls))
+        elif attempts and not attempts[-1].has_ended and record.cell is not None:
+            attempts[-1].records.append(record)
     return attempts
+
+
+def list_covering_attempts(tasks: list[Task]) -> list[ExperimentAttempt]:
+    """Omits the attempts of the tasks that had no quiet window."""
+    return [attempt for task in tasks if task.gives_coverage for attempt in list_experiment_attempts(task)]

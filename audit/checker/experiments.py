@@ -1,31 +1,35 @@
-"""A pass covers every required experiment, whichever agents ran them, and a cell runs one at a time."""
+"""A pass covers every required experiment, in sealed tasks, and a cell runs one at a time."""
 
+import itertools
 from collections.abc import Iterator
 
-from audit.checker.experiment_attempts import ExperimentAttempt, format_key, list_experiment_attempts
+from audit.checker.experiment_attempts import (
+    ExperimentAttempt,
+    format_key,
+    list_covering_attempts,
+    list_experiment_attempts,
+)
 from audit.checker.history import History, Run
+from audit.checker.task import Task
 from audit.client.submission import Workload
 from audit.engine.settings import JsonObject
 
 MESSAGE_POINT_KINDS = ("request", "reply")
 
 
+def _list_sealed_events(run: Run, type_name: str) -> list[JsonObject]:
+    """What a lost task traced or planned does not bind the run."""
+    return [record.event for task in run.tasks if not task.is_lost for record in task.find_records(type_name)]
+
+
 def _list_required_experiments(run: Run) -> dict[str, JsonObject]:
-    events = (record.event for record in run.bundle.find_run_records("ExperimentsPlanned"))
+    events = _list_sealed_events(run, "ExperimentsPlanned")
     return {
         format_key(experiment): experiment
         for event in events
         if event["required"]
         for experiment in event["experiments"]
     }
-
-
-def _has_landed(attempt: ExperimentAttempt) -> bool:
-    if not attempt.has_applied_every_action() or attempt.find_missed_faults():
-        return False
-    stalls = (stall for record in attempt.find_records("ActionApplied") for stall in attempt.find_stalls_before(record))
-    # An earlier fault of the experiment can itself stall a host.
-    return all(stall.type_name == "HostStalled" for stall in stalls)
 
 
 def _had_nothing_to_act_on(attempt: ExperimentAttempt) -> bool:
@@ -42,8 +46,8 @@ def check_pass_needs_every_experiment(_history: History, run: Run) -> Iterator[s
         return
     missing = _list_required_experiments(run).keys() - {
         format_key(attempt.experiment)
-        for attempt in list_experiment_attempts(run.bundle)
-        if _has_landed(attempt) or _had_nothing_to_act_on(attempt)
+        for attempt in list_covering_attempts(run.tasks)
+        if attempt.has_landed() or _had_nothing_to_act_on(attempt)
     }
     if missing:
         yield f"pass, although {len(missing)} required experiments never landed, such as {min(missing)}"
@@ -53,15 +57,17 @@ def check_pass_needs_every_point(_history: History, run: Run) -> Iterator[str]:
     """The judge does not enumerate again, so it cannot notice that a trace's experiments were never planned."""
     if run.outcome != "pass" or run.workload.experiment_percent < 100:
         return
-    traces = [record.event["trace"] for record in run.bundle.find_run_records("WorkflowTraced")]
-    bases = [base for record in run.bundle.find_run_records("TracesPlanned") for base in record.event["bases"]]
+    traces = [event["trace"] for event in _list_sealed_events(run, "WorkflowTraced")]
+    bases = {
+        format_key(base): base for record in run.bundle.find_records("TracesPlanned") for base in record.event["bases"]
+    }
     if not bases:
         yield "pass, although no trace was planned"
     first_points = [
         (_get_context(experiment), experiment["injections"][0]["point"])
         for experiment in _list_required_experiments(run).values()
     ]
-    for base in bases:
+    for base in bases.values():
         point_lists = (_list_tested_points(trace) for trace in traces if trace["base"] == base)
         if not any(all((_get_context(base), point) in first_points for point in points) for points in point_lists):
             yield f"pass, although no trace of {base} has a required experiment at each point"
@@ -83,23 +89,18 @@ def _list_tested_points(trace: JsonObject) -> list[JsonObject]:
 
 def check_experiment_counts(_history: History, run: Run) -> Iterator[str]:
     required = _list_required_experiments(run).keys()
-    landed = {
-        format_key(attempt.experiment) for attempt in list_experiment_attempts(run.bundle) if _has_landed(attempt)
-    }
+    landed = {format_key(attempt.experiment) for attempt in list_covering_attempts(run.tasks) if attempt.has_landed()}
     coverage = run.verdict["coverage"].get("experiments", {})
     for key, count in (("requiredLanded", len(landed & required)), ("optionalLanded", len(landed - required))):
         if coverage.get(key, 0) > count:
             yield f"the verdict has {key} {coverage[key]}, but the evidence has at most {count}"
 
 
-def check_one_experiment_at_a_time(_history: History, run: Run) -> Iterator[str]:
-    busy_cells = set()
-    for attempt in list_experiment_attempts(run.bundle):
-        start = attempt.records[0]
-        if start.cell in busy_cells:
-            yield f"record {start.agent}:{start.sequence} starts an experiment while cell {start.cell} runs another"
-        if not attempt.has_ended:
-            busy_cells.add(start.cell)
+def check_one_experiment_at_a_time(_history: History, _run: Run, task: Task) -> Iterator[str]:
+    for attempt, successor in itertools.pairwise(list_experiment_attempts(task)):
+        # A lost task can lack any record that was not acknowledged.
+        if task.is_closed and not attempt.has_ended:
+            yield f"record {successor.records[0].sequence} starts an experiment while the cell runs another"
 
 
 def _list_fixed_experiments(run: Run) -> set[str]:

@@ -1,59 +1,71 @@
-"""P3: a verdict follows a quiet window, and never changes."""
+"""P3: each sealed task had its whole quiet window, the verdict follows the last, and it never changes."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 from http import HTTPStatus
 
 from audit.checker.history import CLOCK_TOLERANCE_S, History, ResourceRead, Run
+from audit.checker.task import Task
 
 
-def _needs_quiet_window(history: History, run: Run) -> bool:
-    return run.outcome == "pass" or not (history.may_be_aborted(run) or run.bundle.find_records("LimitExceeded"))
+def _list_sent_times(task: Task, is_closing: bool) -> list[float]:
+    """Lists when the stored attempts of the closing workflows, or of all others, were sent."""
+    closing_attempts = task.find_closing_attempts()
+    calls = (call for call in task.find_calls("/v1/effects") if call.status not in (None, HTTPStatus.GONE))
+    return [call.sent_time for call in calls if (call.to_attempt() in closing_attempts) == is_closing]
 
 
-def _list_sent_times(run: Run) -> list[float]:
-    """Returns when each attempt that restarts the quiet window was sent, the latest first."""
-    calls = (call for deployment in run.list_retained_deployments() for call in deployment.find_calls("/v1/effects"))
-    closing_attempts = run.bundle.find_closing_attempts()
-    stored_calls = (call for call in calls if call.status not in (None, HTTPStatus.GONE))
-    return sorted((call.sent_time for call in stored_calls if call.to_attempt() not in closing_attempts), reverse=True)
+def _get_required_silence_s(run: Run, is_closing: bool) -> float:
+    """The quiet window precedes the closing workflows, and `redeliveryHorizon` follows them."""
+    return run.workload.redelivery_horizon_s + (0 if is_closing else run.workload.quiet_window_s)
 
 
-def _get_required_silence_s(run: Run) -> float:
-    """The audit's engine declares half the quiet window as the `redeliveryHorizon` that follows a closing workflow."""
-    return run.workload.quiet_window_s * (1.5 if run.bundle.find_closing_attempts() else 1)
+def _compute_earliest_seal_time(run: Run, task: Task) -> float:
+    times = (
+        sent_time + _get_required_silence_s(run, is_closing)
+        for is_closing in (False, True)
+        for sent_time in _list_sent_times(task, is_closing)
+    )
+    return max(times, default=0) if task.gives_coverage else 0
 
 
-def check_quiet_window(history: History, run: Run) -> Iterator[str]:
-    sent_times = _list_sent_times(run)
-    if not sent_times or not _needs_quiet_window(history, run):
-        return
-    calls = (call for deployment in run.list_retained_deployments() for call in deployment.calls)
-    refusal_times = [call.response_time for call in calls if call.status == HTTPStatus.GONE]
-    silence_s = min([run.sealed_time, *refusal_times]) - sent_times[0]
-    if silence_s < _get_required_silence_s(run) - CLOCK_TOLERANCE_S:
-        yield f"sealed at most {silence_s:.1f} s after an attempt; the quiet window is {run.workload.quiet_window_s} s"
+def check_quiet_window(_history: History, run: Run, task: Task) -> Iterator[str]:
+    refusal_times = [call.response_time for call in task.calls if call.status == HTTPStatus.GONE]
+    remaining_s = _compute_earliest_seal_time(run, task) - min([run.sealed_time, *refusal_times])
+    if remaining_s > CLOCK_TOLERANCE_S:
+        yield f"sealed at least {remaining_s:.1f} s before the end of its quiet window and redeliveryHorizon"
 
 
-def check_recorded_quiet_window(history: History, run: Run) -> Iterator[str]:
-    if not _needs_quiet_window(history, run):
-        return
-    for seal in run.bundle.find_records("Sealed") + run.bundle.find_final_confirmations():
-        if times_ns := run.bundle.find_attempt_times(seal.agent):
-            silence_s = (seal.time_ns - times_ns[-1]) / 1e9
-            if silence_s < _get_required_silence_s(run):
-                yield f"agent {seal.agent} recorded its seal {silence_s:.3f} s after an attempt"
+def check_recorded_quiet_window(_history: History, run: Run, task: Task) -> Iterator[str]:
+    attempts = [
+        record
+        for record in task.find_records("Attempt", "AttemptRefused")
+        if record.attempt is None or record.attempt.host >= 0
+    ]
+    # An agent's earlier confirmations belong to aborted seals.
+    seals = {(record.agent, record.type_name): record for record in task.find_records("SealConfirmed", "Sealed")}
+    for seal in seals.values() if task.gives_coverage else []:
+        for attempt in (attempt for attempt in attempts if attempt.agent == seal.agent):
+            silence_s = (seal.time_ns - attempt.time_ns) / 1e9
+            if silence_s < _get_required_silence_s(run, task.is_closing(attempt)):
+                yield f"agent {seal.agent} recorded its seal {silence_s:.3f} s after record {attempt.sequence}"
+                break
 
 
-def check_hosts_outlive_quiet_window(_history: History, run: Run) -> Iterator[str]:
+def check_hosts_outlive_quiet_window(_history: History, run: Run, task: Task) -> Iterator[str]:
     """A deployment that was stopped early is silent, but could not have sent a late duplicate."""
-    if run.outcome != "pass" or not (sent_times := _list_sent_times(run)):
-        return
-    cells = {deployment.bundle.cell for deployment in run.list_retained_deployments()}
-    for (cell, host), exit_time in run.exit_times.items():
-        remaining_s = sent_times[0] + _get_required_silence_s(run) - exit_time
-        if cell in cells and remaining_s > CLOCK_TOLERANCE_S:
-            yield f"pass, although host {host} of cell {cell} exited {remaining_s:.1f} s before the quiet window ended"
+    earliest_seal_time = _compute_earliest_seal_time(run, task)
+    for host, exit_time in task.exit_times.items():
+        if (remaining_s := earliest_seal_time - exit_time) > CLOCK_TOLERANCE_S:
+            yield f"sealed, although host {host} exited {remaining_s:.1f} s before the quiet window ended"
+
+
+def check_closing_workflow_follows_window(_history: History, run: Run, task: Task) -> Iterator[str]:
+    """An engine whose store hangs is silent too, so it must complete a workflow after its window."""
+    if run.outcome == "pass" and task.gives_coverage and (sent_times := _list_sent_times(task, is_closing=False)):
+        silence_s = max(_list_sent_times(task, is_closing=True), default=0) - max(sent_times)
+        if silence_s < run.workload.quiet_window_s - CLOCK_TOLERANCE_S:
+            yield "pass, although no closing workflow followed the last quiet window"
 
 
 def check_provisional_violation_never_passes(_history: History, run: Run) -> Iterator[str]:

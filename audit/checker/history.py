@@ -1,40 +1,19 @@
 """What the clients observed during an audit. Times are seconds since the Unix epoch."""
 
-import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from enum import StrEnum
-from http import HTTPStatus
 from pathlib import Path
 
 from audit.checker.bundle import Bundle
 from audit.checker.stream_reader import Attempt
+from audit.checker.task import GatewayCall, Task
 from audit.client.submission import Submission, Workload
 from audit.engine.settings import UNSTABLE_ID_SEPARATOR, Guarantee, JsonObject
 
 # The bound on the offset between the clocks of any two machines that wrote records.
 CLOCK_TOLERANCE_S = 0.2
-
-
-@dataclass
-class GatewayCall:
-    """`sent_time` precedes the request's first byte, and `response_time` follows the response's last."""
-
-    host: int
-    incarnation: int
-    path: str
-    body: JsonObject
-    sent_time: float
-    response_time: float = math.inf
-    status: int | None = None
-
-    @property
-    def is_acked_effect(self) -> bool:
-        return self.path == "/v1/effects" and self.status == HTTPStatus.NO_CONTENT
-
-    def to_attempt(self) -> Attempt:
-        return Attempt.from_request(self.host, self.incarnation, self.body)
 
 
 @dataclass(frozen=True)
@@ -66,8 +45,10 @@ class Round(StrEnum):
     RESTART = "restart"
     ROLLBACK = "rollback"
     UPGRADE = "upgrade"
+    RESUMPTION = "resumption"
     CANCELLATIONS = "cancellations"
-    CELL_AGENTS = "cell-agents"
+    AGENTS = "agents"
+    COORDINATORS = "coordinators"
     SLOW_DISK = "slow-disk"
 
 
@@ -77,6 +58,7 @@ class ProbeTopic(StrEnum):
     INVALID_REQUEST = "invalid-request"
     PURGE = "purge"
     REPLAY = "replay"
+    RESUMPTION = "resumption"
     ROLLBACK = "rollback"
     UPGRADE = "upgrade"
     VERIFICATION = "verification"
@@ -96,12 +78,10 @@ class Probe:
 
 @dataclass
 class Run:
-    """A fetched run. The client first saw it sealed at `sealed_time`, and finished at `published_time`."""
+    """A fetched run. The client first saw all its tasks ended at `sealed_time`, and finished at `published_time`."""
 
     run_id: str
     submission: Submission
-    # The agents of the main deployment.
-    agents: list[str]
     attempt_number: int
     rerun_id: str | None
     start_time: float
@@ -110,12 +90,8 @@ class Run:
     output_directory: Path
     verdict: JsonObject
     bundle: Bundle
-    calls: list[GatewayCall] = field(default_factory=list)
     # When the lab acknowledged a cancellation.
     cancel_time: float | None = None
-    cell_calls: dict[int, list[GatewayCall]] = field(default_factory=dict)
-    # By cell and host, a time by which the host's last process had exited. The main deployment's cell is None.
-    exit_times: dict[tuple[int | None, int], float] = field(default_factory=dict)
     # What any status of the run showed as `provisionalViolation`.
     provisional_violation: object = None
 
@@ -127,27 +103,17 @@ class Run:
     def outcome(self) -> str:
         return str(self.verdict["outcome"])
 
-    def list_deployments(self) -> list["Run"]:
-        """Returns this run, and a copy for each cell that has only the cell's calls and records."""
-        return [self] + [
-            replace(self, bundle=replace(self.bundle, cell=cell), calls=self.cell_calls.get(cell, []))
-            for cell in self.bundle.list_cells()
-        ]
+    @property
+    def tasks(self) -> list[Task]:
+        return self.bundle.tasks
 
-    def list_retained_deployments(self) -> list["Run"]:
-        """Omits the cells of dropped agents."""
-        agents = self.bundle.find_dropped_agents()
-        cells = {record.cell for record in self.bundle.records.values() if record.agent in agents} - {None}
-        return [deployment for deployment in self.list_deployments() if deployment.bundle.cell not in cells]
+    @property
+    def main_task(self) -> Task:
+        """Returns the last one, or an empty and unclosed task if the run ended before the first."""
+        return next((task for task in reversed(self.tasks) if task.is_main), Task(-1, is_main=True, is_closed=False))
 
     def find_reasons(self, status: str) -> set[str]:
         return {row["reason"] for row in self.verdict["requirements"] if row["status"] == status}
-
-    def find_calls(self, path: str) -> list[GatewayCall]:
-        return [call for call in self.calls if call.path == path]
-
-    def find_acked_effects(self) -> list[GatewayCall]:
-        return [call for call in self.calls if call.is_acked_effect]
 
 
 @dataclass
@@ -166,6 +132,8 @@ class History:
     dequeued_run_ids: set[str] = field(default_factory=set)
     # The names of the submissions whose hosts started.
     started_submissions: set[str] = field(default_factory=set)
+    # The agents that were added while the coordinators ran.
+    late_agents: set[str] = field(default_factory=set)
     sandbox_defects: set[str] = field(default_factory=set)
     # The run ids that the lab returned for each idempotency key.
     accepted_run_ids: dict[str, set[str]] = field(default_factory=dict)
@@ -179,24 +147,16 @@ class History:
         return self.planned_scenarios.get(run.verdict["scheduleDigest"], [])
 
     def find_faults(self, run: Run) -> list[Fault]:
-        """Returns the faults that may have affected `run`. Faults of other runs' agents alone cannot have."""
         return [
-            fault
-            for fault in self.faults
-            if fault.start_time < run.published_time
-            and run.start_time < fault.end_time
-            and any(node in run.agents or node not in self.agents for node in fault.nodes)
+            fault for fault in self.faults if fault.start_time < run.published_time and run.start_time < fault.end_time
         ]
 
     def count_shards_without_majority(self, fault: Fault) -> int:
         return sum(len(set(shard) & set(fault.nodes)) >= 2 for shard in self.shards)
 
     def may_be_aborted(self, run: Run) -> bool:
-        """Returns whether `run` was cancelled, or lost one of its agents or a witness majority."""
-        return run.cancel_time is not None or any(
-            set(fault.nodes) & set(run.agents) or self.count_shards_without_majority(fault)
-            for fault in self.find_faults(run)
-        )
+        """Returns whether `run` was cancelled or lost a witness majority. No fault of an agent may abort a run."""
+        return run.cancel_time is not None or any(map(self.count_shards_without_majority, self.find_faults(run)))
 
 
 def find_repeated_steps(attempts: Iterable[Attempt], guarantee: Guarantee = Guarantee.EXACTLY_ONCE) -> set[str]:

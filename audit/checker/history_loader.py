@@ -9,7 +9,9 @@ from datetime import datetime
 from pathlib import Path
 
 from audit.checker.bundle import read_bundle
-from audit.checker.history import Fault, GatewayCall, History, Probe, ResourceRead, Round, Run
+from audit.checker.history import Fault, History, Probe, ResourceRead, Round, Run
+from audit.checker.task import GatewayCall
+from audit.client.run_observer import get_stage
 from audit.client.submission import Submission, Workload
 from audit.engine.settings import Guarantee, JsonObject, Variant
 
@@ -42,6 +44,7 @@ def load_history(records_directory: Path) -> History:
         record["run_id"] for record in records["status"] if record["body"].get("state") == "cancelled"
     }
     history.started_submissions = {record["submission"] for record in records["host-start"]}
+    history.late_agents = {record["agent"] for record in records["join"]}
     history.sandbox_defects = {defect for record in records["host-start"] for defect in record["defects"]}
     history.reads = list(_load_reads(records))
     history.runs = list(_load_runs(records, records_directory / "runs"))
@@ -83,8 +86,12 @@ def _load_runs(records: RecordsByType, runs_directory: Path) -> Iterator[Run]:
     first_finished: dict[str, JsonObject] = {}
     sealed_times: dict[str, float] = {}
     for record in records["status"]:
-        if record["body"].get("progress", {}).get("stage") in ("judging", "publishing", "reporting"):
+        stage = get_stage(record["body"])
+        if stage in ("judging", "publishing", "reporting"):
             sealed_times.setdefault(record["run_id"], record["time"])
+        elif stage not in ("queued", "starting"):
+            # The judge has asked for another task.
+            sealed_times.pop(record["run_id"], None)
         if "completion" in record["body"]:
             first_finished.setdefault(record["run_id"], record)
     evidence_directories = list(runs_directory.glob("*/evidence"))
@@ -98,7 +105,6 @@ def _load_runs(records: RecordsByType, runs_directory: Path) -> Iterator[Run]:
             yield Run(
                 run_id=run_id,
                 submission=submissions[run_id],
-                agents=[agent for agent, host_count in status["hostsByAgent"].items() if host_count],
                 attempt_number=status["attempt"],
                 rerun_id=rerun_id,
                 start_time=datetime.fromisoformat(status["startedAt"]).timestamp(),
@@ -136,20 +142,24 @@ def load_exit_times(records: RecordsByType) -> dict[str, dict[int, float]]:
 
 
 def _attribute_hosts(history: History, records: RecordsByType) -> None:
-    """Hosts are not told their run's id, so a store id belongs to the deployment that has any of its execution ids."""
+    """Hosts are not told their run's id, so a store id belongs to the task that has any of its execution ids."""
     owners = {
-        record.attempt.execution_id if record.attempt else record.event["executionId"]: (run, record.cell)
+        record.attempt.execution_id if record.attempt else record.event["executionId"]: task
         for run in history.runs
-        for record in run.bundle.records.values()
-        if record.type_name in ("Attempt", "AttemptRefused")
+        for task in run.tasks
+        for record in task.find_records("Attempt", "AttemptRefused", "GateEntered")
     }
     exit_times = load_exit_times(records)
+    agents_by_store = defaultdict(set)
+    for record in records["host-agent"]:
+        agents_by_store[record["store_id"]].add(record["agent"])
     for store_id, calls in load_calls(records).items():
-        run, cell = next(
-            (owners[call.body["executionId"]] for call in calls if call.body.get("executionId") in owners), (None, None)
+        task = next(
+            (owners[call.body["executionId"]] for call in calls if call.body.get("executionId") in owners), None
         )
-        if run is None:
+        if task is None:
             history.unattributed_calls += calls
         else:
-            (run.calls if cell is None else run.cell_calls.setdefault(cell, [])).extend(calls)
-            run.exit_times |= {(cell, host): exit_time for host, exit_time in exit_times[store_id].items()}
+            task.calls += calls
+            task.exit_times |= exit_times[store_id]
+            task.agents |= agents_by_store[store_id]

@@ -3,7 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from audit.checker.history import GatewayCall, History, Run
+from audit.checker.history import History, Run
+from audit.checker.task import GatewayCall
 from audit.client.submission import MINIMUM_PROVEN_RACES
 
 
@@ -13,11 +14,11 @@ def measure_race_widths(run: Run) -> list[int]:
     The racers of a step share an agent, and therefore a clock.
     """
     first_ack_times: dict[str, float] = defaultdict(lambda: float("inf"))
-    for call in run.find_acked_effects():
+    for call in run.main_task.find_acked_effects():
         logical_id = call.body["logicalId"]
         first_ack_times[logical_id] = min(first_ack_times[logical_id], call.response_time)
     entries = defaultdict(list)
-    for call in run.find_calls("/v1/claim-entries"):
+    for call in run.main_task.find_calls("/v1/claim-entries"):
         if call.status == 204 and call.sent_time < first_ack_times[call.body["logicalId"]]:
             entries[call.body["logicalId"]].append(call)
     return [max(_count_waiting_hosts(calls, call.sent_time) for call in calls) for calls in entries.values()]

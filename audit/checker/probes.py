@@ -40,6 +40,10 @@ def check_replay(history: History) -> Iterator[str]:
     return _find_mismatches(history, ProbeTopic.REPLAY)
 
 
+def check_resumption(history: History) -> Iterator[str]:
+    return _find_mismatches(history, ProbeTopic.RESUMPTION)
+
+
 def check_released_data(history: History) -> Iterator[str]:
     return _find_mismatches(history, ProbeTopic.UPGRADE)
 

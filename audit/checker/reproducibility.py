@@ -27,8 +27,8 @@ def check_run_follows_printed_plan(history: History, run: Run) -> Iterator[str]:
 
 
 def _list_executed_schedule(run: Run) -> set[str]:
-    faults = run.bundle.find_records("FaultStarted") + run.bundle.find_records("FaultSkipped")
-    races = [record.event for record in run.bundle.find_records("Dispatched") if record.event["race"] >= 0]
+    faults = run.main_task.find_records("FaultStarted", "FaultSkipped")
+    races = [record.event for record in run.main_task.find_records("Dispatched") if record.event["race"] >= 0]
     return {f"fault {record.event['fault']}" for record in faults} | {
         f"race {event['race']} for step {event['step']} on host {event['host']}" for event in races
     }

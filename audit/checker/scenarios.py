@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from audit.checker.experiment_attempts import ExperimentAttempt, list_experiment_attempts
+from audit.checker.experiment_attempts import ExperimentAttempt, list_covering_attempts
 from audit.checker.history import History, Run
 from audit.engine.settings import Guarantee
 
@@ -23,7 +23,7 @@ class ScenarioAttempt(NamedTuple):
 
 
 def _list_attempts(history: History, run: Run) -> Iterator[ScenarioAttempt]:
-    for attempt in list_experiment_attempts(run.bundle):
+    for attempt in list_covering_attempts(run.tasks):
         for scenario in history.get_planned_scenarios(run):
             if scenario["experiment"] == attempt.experiment:
                 has_stall = bool(attempt.find_stalls_before(attempt.records[-1]))

@@ -9,6 +9,7 @@ PROBE_TOPICS = {
     Round.CELLS: {ProbeTopic.REPLAY},
     Round.RESTART: {ProbeTopic.ACCESS, ProbeTopic.INVALID_REQUEST, ProbeTopic.PURGE, ProbeTopic.VERIFICATION},
     Round.ROLLBACK: {ProbeTopic.ROLLBACK},
+    Round.RESUMPTION: {ProbeTopic.RESUMPTION},
     Round.UPGRADE: {ProbeTopic.UPGRADE},
     Round.SLOW_DISK: {ProbeTopic.AVAILABILITY},
 }
@@ -23,29 +24,30 @@ def check_history_not_vacuous(history: History) -> Iterator[str]:
         yield f"no run had the outcome {sorted(missing_outcomes)}"
     has_outage = any(history.may_be_aborted(run) and run.cancel_time is None for run in history.runs)
     if Round.OUTAGES in history.rounds and not has_outage:
-        yield "no fault of an agent or of a witness majority overlapped a run"
+        yield "no fault of a witness majority overlapped a run"
     if Round.CELLS in history.rounds:
         yield from _find_missing_cell_conditions(history)
-    if history.rounds & {Round.CELLS, Round.CELL_AGENTS} and not any(
-        run.bundle.find_dropped_agents() & {record.agent for record in run.bundle.find_run_records("ExperimentStarted")}
-        for run in history.runs
-        if run.outcome == "pass"
+    lost_tasks = [(run.outcome, task) for run in history.runs for task in run.tasks if task.is_lost]
+    if history.rounds & {Round.CELLS, Round.AGENTS} and not any(
+        outcome == "pass" and task.find_records("ExperimentStarted") for outcome, task in lost_tasks
     ):
-        yield "no passing run dropped an agent that had begun an experiment"
+        yield "no passing run lost a cell that had begun an experiment"
+    if Round.AGENTS in history.rounds:
+        main_outcomes = {outcome for outcome, task in lost_tasks if task.is_main and task.find_acked_effects()}
+        for outcome in sorted({"pass", "fail"} - main_outcomes):
+            yield f"no run with the outcome {outcome} lost a main task that had an acknowledged effect"
+        if not history.late_agents:
+            yield "no agent joined the lab"
     # An earlier cancellation aborts the run or skips its work.
     if Round.CANCELLATIONS in history.rounds and not any(
-        run.cancel_time
-        and run.bundle.find_records("Sealed")
-        and not (run.bundle.find_records("HarnessFailed") or run.bundle.find_records("RemainingWorkSkipped"))
+        run.cancel_time and run.main_task.gives_coverage and not run.bundle.find_records("RemainingWorkSkipped")
         for run in history.runs
     ):
         yield "no cancellation was acknowledged after its run's work had ended"
 
 
 def _find_missing_cell_conditions(history: History) -> Iterator[str]:
-    refusals = {
-        record.event["refusal"] for run in history.runs for record in run.bundle.find_run_records("AttemptRefused")
-    }
+    refusals = {record.event["refusal"] for run in history.runs for record in run.bundle.find_records("AttemptRefused")}
     if missing_refusals := REFUSAL_STATUSES.keys() - refusals:
         yield f"no attempt was refused as {sorted(missing_refusals)}"
     if not any(run.provisional_violation for run in history.runs):

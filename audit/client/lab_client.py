@@ -84,14 +84,15 @@ class LabClient:
             self.requests[run_id] = request
         return run_id
 
-    def wait_for_stage(self, run_id: str, stage: str) -> None:
-        """Reads the status itself, because a stage can be shorter than the observer's interval."""
-        self._log.wait_until(
-            f"run {run_id} has reached the stage {stage}",
-            lambda: has_reached_stage(self._read_status(run_id), stage),
-            RUNS_TIMEOUT_S,
-            STAGE_POLL_INTERVAL_S,
-        )
+    def wait_for_stage(self, run_id: str, stage: str) -> JsonObject:
+        """Returns the first status in or after `stage`. A stage can be shorter than the observer's interval."""
+
+        def read_status_in_stage() -> JsonObject | None:
+            status = self._read_status(run_id)
+            return status if has_reached_stage(status, stage) else None
+
+        description = f"run {run_id} has reached the stage {stage}"
+        return self._log.wait_until(description, read_status_in_stage, RUNS_TIMEOUT_S, STAGE_POLL_INTERVAL_S)
 
     def cancel_run(self, run_id: str, stage: str) -> None:
         self.wait_for_stage(run_id, stage)

@@ -155,7 +155,7 @@ class Prober:
         purge_command: list[str | Path] = ["lab", "purge", "--lab", self._admin_file]
         with tempfile.TemporaryDirectory() as directory:
             damaged_copy = shutil.copytree(self._runs_directory / run_id, Path(directory, run_id))
-            stream_path = min(damaged_copy.glob("evidence/*.stream"))
+            stream_path = min(damaged_copy.glob("evidence/task-*/*.stream"))
             stream_path.write_bytes(stream_path.read_bytes()[:-1])
             self._log.probe_command(ProbeTopic.VERIFICATION, ["verify", damaged_copy, "--allow-unauthenticated"], [1])
             self._log.probe_command(ProbeTopic.PURGE, [*purge_command, damaged_copy], [1, 64])

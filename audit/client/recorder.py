@@ -2,18 +2,21 @@
 
 import contextlib
 import json
+import re
+import socket
+import struct
 import threading
-import time
 from pathlib import Path
 from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 
 from audit.client.record_log import RecordLog
-from audit.engine import run_activity
 from audit.engine.network import start_listener
 from audit.engine.settings import LISTENER_FILE_NAME
 
 # No socket inside a sandbox has this loopback address.
 DEFAULT_LISTENER_HOST = "127.0.0.78"
+PEER_CREDENTIALS = struct.Struct("iII")
+AGENT_COMMAND_PATTERN = re.compile(rb"\0agent\0(?:.*\0)?--name[\0=]([^\0]+)")
 
 
 class Recorder(ThreadingUnixStreamServer):
@@ -29,12 +32,6 @@ class Recorder(ThreadingUnixStreamServer):
         socket_path.chmod(0o666)
         self._listener_path = socket_path.with_name(LISTENER_FILE_NAME)
         self.log = RecordLog(path)
-        self._event_times: dict[tuple[str, str | None], float] = {}
-
-    def update_activity(self, run: str, event: str | None) -> float:
-        """Notes `event`, and returns the seconds since the last effect of `run`, or 0 before its load has ended."""
-        now = self._event_times[run, event] = time.monotonic()
-        return now - self._event_times.get((run, "effect"), now) if (run, "load-end") in self._event_times else 0.0
 
     def start_thread(self) -> None:
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -46,7 +43,7 @@ class Recorder(ThreadingUnixStreamServer):
 
 
 class RecordHandler(StreamRequestHandler):
-    """A host keeps one connection until it exits, and its first record is `host-start`. See also `run_activity`."""
+    """A host keeps one connection until it exits, and its first record is `host-start`."""
 
     server: Recorder
 
@@ -55,10 +52,25 @@ class RecordHandler(StreamRequestHandler):
         with contextlib.suppress(ConnectionError):
             for line in self.rfile:
                 if line.endswith(b"\n"):
-                    start = start or json.loads(line)
-                    if start["type"] == run_activity.RECORD_TYPE:
-                        self.wfile.write(str(self.server.update_activity(start["run"], start["event"])).encode())
-                        return
                     self.server.log.append_line(line)
+                    if start is None:
+                        start = json.loads(line)
+                        self._record_agent(start["store_id"])
         if start:
             self.server.log.append_record("host-exit", store_id=start["store_id"], host=start["host"])
+
+    def _record_agent(self, store_id: str) -> None:
+        credentials = self.connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, PEER_CREDENTIALS.size)
+        if agent := find_agent_name(PEER_CREDENTIALS.unpack(credentials)[0]):
+            self.server.log.append_record("host-agent", store_id=store_id, agent=agent)
+
+
+def find_agent_name(pid: int) -> str | None:
+    """Returns the `--name` of the agent from which process `pid` descends. No bundle names a task's agents."""
+    # The host may have been killed meanwhile.
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        while pid > 1:
+            if match := AGENT_COMMAND_PATTERN.search(Path(f"/proc/{pid}/cmdline").read_bytes()):
+                return match[1].decode()
+            pid = int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])
+    return None

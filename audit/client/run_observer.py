@@ -23,8 +23,12 @@ def has_ended(status: JsonObject) -> bool:
     return "completion" in status or status.get("state") == "cancelled"
 
 
+def get_stage(status: JsonObject) -> str:
+    return str(status.get("progress", {}).get("stage", "queued"))
+
+
 def has_reached_stage(status: JsonObject, stage: str) -> bool:
-    return has_ended(status) or status.get("progress", {}).get("stage", "queued") in STAGES[STAGES.index(stage) :]
+    return has_ended(status) or get_stage(status) in STAGES[STAGES.index(stage) :]
 
 
 class RunObserver:
@@ -47,12 +51,8 @@ class RunObserver:
     def have_all_ended(self) -> bool:
         return all(map(has_ended, self.get_statuses().values()))
 
-    def is_any_in_stage(self, stage: str, agent_name: str | None = None) -> bool:
-        """Considers only the runs of `agent_name`, unless it is None."""
-        return any(
-            status.get("progress", {}).get("stage") == stage and agent_name in (None, *status.get("hostsByAgent", ()))
-            for status in self.get_statuses().values()
-        )
+    def is_any_in_stage(self, stage: str) -> bool:
+        return any(get_stage(status) == stage for status in self.get_statuses().values())
 
     def poll_coordinator(self, url: str, stop: threading.Event) -> None:
         while not stop.wait(POLL_INTERVAL_S):

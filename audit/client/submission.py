@@ -35,6 +35,10 @@ class Workload:
         # Each attempt at the seal costs one window.
         return 1 if self.variant.targets_seal else 10
 
+    @property
+    def redelivery_horizon_s(self) -> float:
+        return self.quiet_window_s / 2
+
     def build_profile(self) -> JsonObject:
         windows = {"quietFloor": f"{self.quiet_window_s}s", "barrierTimeout": "2s"}
         if self.variant.targets_seal:
@@ -93,7 +97,7 @@ class Submission:
                 "takeoverTimeout": "1200ms",
                 "recoveryDeadline": "10s",
                 "ackTimeout": f"{ACK_TIMEOUT_S}s",
-                "redeliveryHorizon": f"{workload.quiet_window_s / 2}s",
+                "redeliveryHorizon": f"{workload.redelivery_horizon_s}s",
             },
             "host": describe_process("engine.host"),
             "services": [{"name": "store", "claimLink": True} | describe_process("engine.store")],

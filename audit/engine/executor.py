@@ -6,17 +6,8 @@ import uuid
 from functools import partial
 from http import HTTPStatus
 
-from . import run_activity
 from .gateway_client import GatewayClient
-from .settings import (
-    LATE_DUPLICATE_SILENCE,
-    UNSTABLE_ID_SEPARATOR,
-    Guarantee,
-    JsonObject,
-    Settings,
-    Variant,
-    is_in_cell,
-)
+from .settings import UNSTABLE_ID_SEPARATOR, Guarantee, JsonObject, Settings, Variant
 from .store_client import StoreClient
 
 # Every Nth step of a workflow is sent again after its ack. The harness must count that as a retry.
@@ -88,13 +79,6 @@ class Executor:
         if duplicate := self._store.call_operation("claim_duplicate", owner=generate_id()):
             self._gateway.deliver_effect(build_effect(**duplicate | {"execution_id": generate_id()}))
 
-    def send_due_cell_duplicate(self) -> None:
-        if not is_in_cell():
-            if self._store.call_operation("list_final_steps", count=1):
-                run_activity.record_load_end(self._settings)
-        elif run_activity.measure_silence_after_load(self._settings) >= LATE_DUPLICATE_SILENCE * self._quiet_window_s:
-            self.send_due_duplicate()
-
     def repeat_completed_step(self, workflow: JsonObject) -> None:
         workflow_id = workflow["workflowId"]
         if self._store.call_operation("get_status", workflow_id=workflow_id)["completed"]:
@@ -139,8 +123,6 @@ class Executor:
             return False
         if not all(map(self._gateway.deliver_effect, effects)):
             return False
-        if self._variant is Variant.LATE_CELL_DUPLICATE:
-            run_activity.record_effect(self._settings)
         if effects and (index + 1) % RESEND_INTERVAL == 0:
             if self._variant is Variant.ALTERED_PAYLOAD:
                 effects[0]["payload"] = step["payload"][:-1] + "?"

@@ -80,10 +80,11 @@ def main() -> None:
     server = HostServer(settings)
     start_thread(repeat_task, server.executor.renew_leases)
     start_thread(repeat_task, server.take_over_workflows)
-    if settings.variant in (Variant.DUPLICATE, Variant.LATE_DUPLICATE):
+    duplicating_variants = (
+        [Variant.LATE_CELL_DUPLICATE] if is_in_cell() else [Variant.DUPLICATE, Variant.LATE_DUPLICATE]
+    )
+    if settings.variant in duplicating_variants:
         start_thread(repeat_task, server.executor.send_due_duplicate)
-    if settings.variant is Variant.LATE_CELL_DUPLICATE:
-        start_thread(repeat_task, server.executor.send_due_cell_duplicate)
     if settings.variant is Variant.EXCESS_THREADS:
         for _ in range(EXCESS_THREAD_COUNT):
             start_thread(signal.pause)

@@ -37,7 +37,7 @@ class Variant(StrEnum):
     LATE_DUPLICATE = "late-duplicate"
     # In a cell, a repeated submission of a completed workflow delivers its first step again.
     CELL_DUPLICATE = "cell-duplicate"
-    # After the load and a silence of 80% of the quiet window, cells deliver their last step again.
+    # After a silence of 80% of the quiet window, a cell delivers its last step again.
     LATE_CELL_DUPLICATE = "late-cell-duplicate"
     # A lock is held around the claim entry, so executors never overlap at the claim point.
     SERIALIZED = "serialized"

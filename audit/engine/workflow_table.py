@@ -101,7 +101,7 @@ class WorkflowTable:
         if self._settings.variant is Variant.LATE_DUPLICATE:
             step_count, delay_s = self._settings.step_count, LATE_DUPLICATE_SILENCE * self._settings.quiet_window_s
         elif self._settings.variant is Variant.LATE_CELL_DUPLICATE:
-            step_count, delay_s = 1, 0.0
+            step_count, delay_s = 1, LATE_DUPLICATE_SILENCE * self._settings.quiet_window_s
         else:
             step_count, delay_s = self._settings.step_count // 4, 0.0
         if (

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -48,4 +49,6 @@ def has_corrupt_archive(data_directory: Path) -> bool:
 
 
 def list_stored_runs(data_directory: Path) -> set[str]:
-    return {path.name.partition(".")[0] for path in data_directory.glob("evidence/streams/*.stream")}
+    """A task's streams are stored under the id `RUN_ID-tN`."""
+    paths = data_directory.glob("evidence/streams/*.stream")
+    return {re.sub(r"-t\d+$", "", path.name.partition(".")[0]) for path in paths}

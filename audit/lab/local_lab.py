@@ -27,24 +27,34 @@ class LocalLab:
         host_numbers = itertools.count(10)
         self.witnesses, agents, self.coordinators = (
             [Node(role, index, next(host_numbers), launcher, directory) for index in range(count)]
-            for role, count in (("witness", 6), ("agent", 7), ("coordinator", 2))
+            for role, count in (("witness", 6), ("agent", 8), ("coordinator", 2))
         )
         self.shards = [self.witnesses[:3], self.witnesses[3:]]
-        self.agents, self.cell_agents = agents[:4], agents[4:]
-        self.nodes = self.witnesses + agents + self.coordinators
+        self.agents, self.cell_agents, self.late_agent = agents[:4], agents[4:7], agents[7]
+        self.nodes = self.witnesses + self.agents + self.cell_agents + self.coordinators
         # Only these disks can be filled. The others keep a real fsync, so every majority waits for one.
         self.tmpfs_nodes = [shard[0] for shard in self.shards]
         for node in self.tmpfs_nodes:
             disk.mount_tmpfs(node.disk_directory)
-        (directory / "lab.yaml").write_text(json.dumps(self._build_config(), indent=2))
-        command = [str(launcher), "lab", "credentials", "--config", str(directory / "lab.yaml")]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self._launcher = launcher
+        self._config_path = directory / "lab.yaml"
+        self._write_config()
         self.credentials_directory = directory / "credentials"
         token = (self.credentials_directory / "internal.token").read_text().strip()
         context = ssl.create_default_context(cafile=self.credentials_directory / "ca.crt")
         certificate_path = self.credentials_directory / "nodes" / f"{self.coordinators[0].name}.crt"
         context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
         self._http = HttpClient(token, context)
+
+    def add_late_agent(self) -> None:
+        """Adds `late_agent` to the config and starts it. No other node is restarted."""
+        self.cell_agents.append(self.late_agent)
+        self.nodes.append(self.late_agent)
+        self._write_config()
+        self.late_agent.start_process()
+
+    def find_active_coordinator(self) -> Node:
+        return max(self.coordinators, key=lambda node: self.read_state(node) == "active")
 
     def set_partitioned(self, node: Node, peers: list[Node], is_partitioned: bool) -> None:
         """Separates `node` from `peers` in both directions. The client can still reach it."""
@@ -78,6 +88,11 @@ class LocalLab:
     def _read_endpoint(self, node: Node, path: str) -> str:
         response = self._http.send_request("GET", f"https://{node.address}:{NODE_PORT}{path}")
         return response.content.decode() if response else ""
+
+    def _write_config(self) -> None:
+        self._config_path.write_text(json.dumps(self._build_config(), indent=2))
+        command = [str(self._launcher), "lab", "credentials", "--config", str(self._config_path)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def _build_config(self) -> JsonObject:
         def describe_node(node: Node) -> JsonObject:

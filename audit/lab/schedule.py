@@ -179,7 +179,7 @@ class Schedule:
             # Judging is short, so a random delay alone would rarely interrupt it.
             self._poll_for_stage("judging", generator.uniform(3, 12))
             with self._coordinator_fault_lock:
-                active = max(self._lab.coordinators, key=lambda node: self._lab.read_state(node) == "active")
+                active = self._lab.find_active_coordinator()
                 self._injector.inject_fault(next(kinds), [active], LEASE_TIMEOUT_S * generator.uniform(0.5, 3))
             # The successor needs this time to publish, or the next fault would interrupt the same judgment.
             time.sleep(2 * LEASE_TIMEOUT_S)
@@ -208,22 +208,22 @@ class Schedule:
         self._injector.inject_fault(kind, nodes, LONG_OUTAGE_S)
 
     def _lose_cell_agents(self, killed_agent: Node, silent_agent: Node) -> None:
-        """`silent_agent` returns with its cells after its runs have dropped it."""
+        """`silent_agent` returns with its cells after their tasks have been revoked."""
         generator = self._create_generator("lost-cell-agents")
         kill_kind = generator.choice([FaultKind.KILL, FaultKind.EMPTY_DISK])
         silence_kind = generator.choice([FaultKind.PAUSE, FaultKind.PARTITION])
-        self._wait_for_stage("experiments", killed_agent.name)
+        self._wait_for_stage("experiments")
         time.sleep(generator.uniform(2, 8))
         self._injector.inject_fault(kill_kind, [killed_agent], SHORT_OUTAGE_S)
-        # A takeover restarts `outageTimeout`, so the agent would never be dropped.
+        # A takeover restarts `outageTimeout`, so the agent's tasks would never be revoked.
         with self._coordinator_fault_lock:
             self._injector.inject_fault(silence_kind, [silent_agent], LONG_OUTAGE_S + LEASE_TIMEOUT_S)
 
     def _interrupt_cell_agent(self, agent: Node) -> None:
-        """Delays the agent's requests for jobs, and kills it in the first quiet window of any of its runs."""
+        """Delays the agent's orders, and kills it once a run has only its quiet windows left."""
         generator = self._create_generator(agent.name)
         kinds = cycle_fault_kinds(generator, [FaultKind.PAUSE, FaultKind.PARTITION])
-        while self._is_round_active and not self._poll_for_stage("quiet", generator.uniform(8, 16), agent.name):
+        while self._is_round_active and not self._poll_for_stage("quiet", generator.uniform(8, 16)):
             self._injector.inject_fault(next(kinds), [agent], SHORT_OUTAGE_S)
         self._injector.inject_fault(FaultKind.KILL, [agent], SHORT_OUTAGE_S)
 
@@ -254,17 +254,17 @@ class Schedule:
             partial(self._injector.inject_fault, FaultKind.EMPTY_DISK, erased_nodes, 2),
         )
 
-    def _wait_for_stage(self, stage: str, agent_name: str | None = None) -> None:
+    def _wait_for_stage(self, stage: str) -> None:
         def is_reached() -> bool:
-            return not self._is_round_active or self._client.observer.is_any_in_stage(stage, agent_name)
+            return not self._is_round_active or self._client.observer.is_any_in_stage(stage)
 
         self._log.wait_until(f"a run is in the stage {stage}", is_reached, RUNS_TIMEOUT_S)
 
-    def _poll_for_stage(self, stage: str, timeout_s: float, agent_name: str | None = None) -> bool:
+    def _poll_for_stage(self, stage: str, timeout_s: float) -> bool:
         """Returns whether a run was in `stage` within `timeout_s`."""
         deadline = time.monotonic() + timeout_s
         while time.monotonic() < deadline:
-            if self._client.observer.is_any_in_stage(stage, agent_name):
+            if self._client.observer.is_any_in_stage(stage):
                 return True
             time.sleep(0.05)
         return False

@@ -14,7 +14,7 @@ SEALED = encode_event(1, "Sealed")
 class BundleTest(unittest.TestCase):
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.stream_path = self.directory / "agent0-lane0-shard0.stream"
+        self.stream_path = self.directory / "task-7/agent0-lane0-shard0.stream"
         write_bundle(self.directory, [[FIRST, SEALED]])
 
     def assert_alteration(self, expected):
@@ -39,20 +39,19 @@ class BundleTest(unittest.TestCase):
     def test_counts_record_in_two_shards_once(self):
         write_bundle(self.directory, [[FIRST], [SEALED + FIRST]])
         bundle = read_bundle(self.directory)
-        self.assertEqual((2, [], []), (len(bundle.records), bundle.alterations, bundle.defects))
+        self.assertEqual((2, [], []), (len(bundle.tasks[0].records), bundle.alterations, bundle.defects))
 
-    def test_accepts_unclosed_stream_only_of_dropped_cell_agent(self):
-        drop = encode_event(0, "AgentDropped", fields=b'{"agent": 1}')
-        for first_record, cell_agent_count, defect_count in ((drop, 1, 0), (drop, 0, 2), (FIRST, 1, 2)):
-            write_bundle(self.directory, [[first_record, SEALED]], agent_count=2, cell_agent_count=cell_agent_count)
-            self.assertEqual(defect_count, len(read_bundle(self.directory).defects))
+    def test_reads_unclosed_task_with_gap_as_lost(self):
+        self.assertFalse(read_bundle(self.directory).tasks[0].is_lost)
+        write_bundle(self.directory, [[SEALED]], is_closed=False)
+        bundle = read_bundle(self.directory)
+        self.assertEqual((True, [], []), (bundle.tasks[0].is_lost, bundle.alterations, bundle.defects))
 
-    def test_accepts_final_confirmation_only_of_cell_agent_without_gap(self):
-        confirmation = encode_event(1, "SealConfirmed")
-        for first_record, cell_agent_count, defect_count in ((FIRST, 1, 0), (FIRST, 0, 2), (b"", 1, 2)):
-            batches = [[first_record + confirmation]]
-            write_bundle(self.directory, batches, is_closed=False, cell_agent_count=cell_agent_count)
-            self.assertEqual(defect_count, len(read_bundle(self.directory).defects))
+    def test_reports_index_that_calls_lost_task_closed(self):
+        write_bundle(self.directory, [[FIRST]], is_closed=False)
+        index_path = self.directory / "seals.json"
+        index_path.write_text(index_path.read_text().replace('"closedByWriter": false', '"closedByWriter": true'))
+        self.assert_alteration("does not end where the index says")
 
     def test_reports_changed_byte(self):
         self.stream_path.write_bytes(self.stream_path.read_bytes().replace(b"Sealed", b"Healed"))
@@ -79,14 +78,14 @@ class BundleTest(unittest.TestCase):
         write_bundle(self.directory, [[FIRST, SEALED], [encode_event(0, "PhaseStarted", time_ns=1)]])
         self.assert_alteration("differs between streams")
 
-    def test_reports_unclosed_stream_as_defect(self):
-        write_bundle(self.directory, [[FIRST, SEALED]], is_closed=False)
-        self.assert_defect("agent0-lane0-shard0 is not closed at its seal")
+    def test_reports_lost_task_without_seal_as_defect(self):
+        write_bundle(self.directory, [[FIRST]], is_closed=False, has_seals=False)
+        self.assert_defect("task-7/agent0-lane0-shard0.stream does not end at its seal")
 
     def test_reports_sequence_gap_as_defect(self):
         write_bundle(self.directory, [[SEALED]])
-        self.assert_defect("agent 0 has a gap")
+        self.assert_defect("agent 0 of task 7 has a gap")
 
     def test_reports_missing_seal_record_as_defect(self):
         write_bundle(self.directory, [[FIRST]])
-        self.assert_defect("agent 0 has a gap")
+        self.assert_defect("agent 0 of task 7 has a gap")

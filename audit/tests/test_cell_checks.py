@@ -7,11 +7,13 @@ from audit.checker.vacuity import check_history_not_vacuous
 from audit.engine.settings import Guarantee, Variant
 from audit.tests.fixtures import (
     EFFECT_TIME,
-    QUIET_WINDOW_S,
+    SILENCE_S,
     HistoryTestCase,
-    add_cell_call,
     add_event,
     add_experiment_attempt,
+    add_lost_task,
+    add_refused_call,
+    add_task,
     build_effect_call,
     build_fault,
     build_requirement,
@@ -26,24 +28,20 @@ REPLY = {"kind": "reply", "step": 1}
 EXPERIMENT = BASE | {"injections": [{"point": GATE, "action": "crash-host"}]}
 FAULT_DECLARATION = ("FaultDeclared", {"fault": {"id": 0}})
 LANDED_EVENTS = [FAULT_DECLARATION, ("FaultLanded", {"fault": 0}), *list_applied_events(1)]
-CELL_AGENT = 1
 
 
 class CellChecksTest(HistoryTestCase):
     def require_experiment(self, experiment=EXPERIMENT):
-        add_event(self.passed, "ExperimentsPlanned", {"experiments": [experiment], "required": True}, cell=1)
+        add_event(self.cell, "ExperimentsPlanned", {"experiments": [experiment], "required": True})
 
-    def add_attempt(self, events=LANDED_EVENTS, experiment=EXPERIMENT, agent=0):
+    def add_attempt(self, events=LANDED_EVENTS, experiment=EXPERIMENT, cell=None):
         self.require_experiment(experiment)
-        add_experiment_attempt(self.passed, experiment, events, agent, cell=2 + agent)
+        add_experiment_attempt(cell or self.cell, experiment, events)
 
     def add_trace(self, points, **fields):
         change_workload(self.passed, experiment_percent=100)
-        add_event(self.passed, "TracesPlanned", {"bases": [BASE]}, cell=1)
-        add_event(self.passed, "WorkflowTraced", {"trace": {"base": BASE, "points": points} | fields}, cell=1)
-
-    def drop_cell_agent(self):
-        add_event(self.passed, "AgentDropped", {"agent": CELL_AGENT})
+        add_event(self.cell, "TracesPlanned", {"bases": [BASE]})
+        add_event(self.cell, "WorkflowTraced", {"trace": {"base": BASE, "points": points} | fields})
 
     def test_reports_pass_until_required_experiment_has_landed(self):
         self.require_experiment()
@@ -62,17 +60,36 @@ class CellChecksTest(HistoryTestCase):
 
     def test_reports_pass_with_attempt_during_stall_of_its_agent(self):
         self.add_attempt()
-        add_event(self.passed, "AgentStalled", {"durationNs": 2 * 10**9}, CELL_AGENT, time_s=1)
+        add_event(add_task(self.passed), "AgentStalled", {"durationNs": 2 * 10**9}, time_s=1)
         self.assert_violations()
-        add_event(self.passed, "AgentStalled", {"durationNs": 2 * 10**9}, time_s=1)
+        add_event(self.cell, "AgentStalled", {"durationNs": 2 * 10**9}, time_s=1)
         self.assert_violations("check_pass_needs_every_experiment")
 
-    def test_reports_pass_until_experiment_of_dropped_agent_is_repeated(self):
-        self.add_attempt(agent=CELL_AGENT)
-        self.assert_violations()
-        self.drop_cell_agent()
+    def test_reports_pass_until_experiment_of_lost_cell_is_repeated(self):
+        self.add_attempt(cell=add_lost_task(self.history, self.passed))
         self.assert_violations("check_pass_needs_every_experiment")
         self.add_attempt()
+        self.assert_violations()
+
+    def test_reports_pass_with_experiment_of_stopped_cell(self):
+        self.add_attempt(cell=(cell := add_task(self.passed)))
+        self.assert_violations()
+        add_event(cell, "CellStopped", {})
+        self.assert_violations("check_pass_needs_every_experiment")
+
+    def test_reports_pass_whose_only_trace_is_in_lost_cell(self):
+        self.add_trace([GATE])
+        self.add_attempt()
+        self.assert_violations()
+        trace = self.cell.find_records("WorkflowTraced")[0]
+        add_lost_task(self.history, self.passed).records[0, 0] = self.cell.records.pop((0, trace.sequence))
+        self.assert_violations("check_pass_needs_every_point")
+
+    def test_reports_experiment_that_runs_again_after_its_seal_unless_noise_disturbed_it(self):
+        self.add_attempt()
+        self.add_attempt(cell=(cell := add_task(self.passed)))
+        self.assert_violations("check_sealed_experiments_not_repeated")
+        add_event(cell, "HostStalled", {"durationNs": 2 * 10**9}, time_s=1)
         self.assert_violations()
 
     def test_reports_runner_blocked_after_fault_of_agent_without_hosts(self):
@@ -110,7 +127,7 @@ class CellChecksTest(HistoryTestCase):
         self.assert_violations("check_experiment_counts")
 
     def test_reports_overlapping_experiments_of_one_cell(self):
-        add_event(self.passed, "ExperimentStarted", {"experiment": EXPERIMENT}, cell=2)
+        add_event(self.cell, "ExperimentStarted", {"experiment": EXPERIMENT})
         self.add_attempt()
         self.assert_violations("check_one_experiment_at_a_time")
 
@@ -121,21 +138,20 @@ class CellChecksTest(HistoryTestCase):
         self.add_attempt()
         self.assert_violations("check_seed_fixes_experiments")
 
-    def test_reports_cell_that_exits_within_quiet_window_unless_dropped(self):
-        add_event(self.passed, "CellStarted", {}, CELL_AGENT, cell=3)
-        self.passed.exit_times[3, 0] = EFFECT_TIME + QUIET_WINDOW_S
+    def test_reports_cell_that_exits_within_quiet_window(self):
+        self.cell.exit_times[0] = EFFECT_TIME + SILENCE_S
         self.assert_violations()
-        self.passed.exit_times[3, 0] -= 1
+        self.cell.exit_times[0] -= 1
         self.assert_violations("check_hosts_outlive_quiet_window")
-        self.drop_cell_agent()
-        self.assert_violations()
 
     def test_reports_cell_that_is_sealed_within_quiet_window(self):
-        add_cell_call(self.passed, build_effect_call(0, "late", EFFECT_TIME + 8, status=410), is_stored=False)
+        self.cell.calls.append(build_effect_call(0, "late", EFFECT_TIME + 8, status=410))
         self.assert_violations("check_quiet_window")
 
     def test_reports_seal_soon_after_refused_attempt_of_cell(self):
-        add_cell_call(self.passed, build_effect_call(0, "late", EFFECT_TIME + 8, status=503), "unavailable")
+        add_refused_call(
+            self.failed.tasks[-1], build_effect_call(0, "late", EFFECT_TIME + 8, status=503), "unavailable"
+        )
         self.assert_violations("check_quiet_window")
 
     def test_accepts_unjustified_repeat_only_of_defective_variant(self):
@@ -155,19 +171,11 @@ class CellChecksTest(HistoryTestCase):
         self.history.probes.append(Probe(ProbeTopic.REPLAY, "replay F1", [1], 0, ""))
         self.assert_violations("check_replay")
 
-    def test_requires_refusals_dropped_agent_and_provisional_violation_in_cells_round(self):
+    def test_requires_refusals_lost_cell_and_provisional_violation_in_cells_round(self):
         self.history.rounds.add(Round.CELLS)
         self.assertEqual(3, len(list(check_history_not_vacuous(self.history))))
         for refusal in ("unavailable", "too-many-requests", "connection-closed"):
-            add_cell_call(self.passed, build_effect_call(0, "refused", status=None), refusal)
-        add_experiment_attempt(self.passed, EXPERIMENT, [], CELL_AGENT, cell=3)
-        self.drop_cell_agent()
+            add_refused_call(self.cell, build_effect_call(0, "refused", status=None), refusal)
+        add_experiment_attempt(add_lost_task(self.history, self.passed), EXPERIMENT, [])
         self.failed.provisional_violation = "step 0 ran twice"
-        self.assert_violations()
-
-    def test_requires_dropped_agent_in_cell_agents_round(self):
-        self.history.rounds.add(Round.CELL_AGENTS)
-        self.assert_violations("check_history_not_vacuous")
-        add_experiment_attempt(self.passed, EXPERIMENT, [], CELL_AGENT, cell=3)
-        self.drop_cell_agent()
         self.assert_violations()

@@ -1,22 +1,25 @@
 """Each test changes one fact of a clean history, and expects exactly the checks that the change violates."""
 
+from copy import deepcopy
 from dataclasses import replace
 from pathlib import Path
 
-from audit.checker import finality
-from audit.checker.checks import DEPLOYMENT_CHECKS, HISTORY_CHECKS, RUN_CHECKS
+from audit.checker.checks import HISTORY_CHECKS, RUN_CHECKS, TASK_CHECKS
 from audit.checker.history import Probe, ProbeTopic, ResourceRead, Round
-from audit.checker.stream_reader import EvidenceRecord
 from audit.engine.settings import Guarantee, Variant
 from audit.tests.fixtures import (
+    CLOSING_STEP,
     EFFECT_TIME,
     QUIET_WINDOW_S,
     SEAL_ID,
+    SILENCE_S,
     HistoryTestCase,
-    add_cell_call,
     add_event,
+    add_refused_call,
     add_scenario_attempt,
+    add_stored_call,
     add_stored_effect,
+    build_closing_call,
     build_effect_call,
     build_fault,
     build_requirement,
@@ -26,6 +29,8 @@ from audit.tests.fixtures import (
 )
 
 QUIET_WINDOW_CHECKS = ("check_quiet_window", "check_recorded_quiet_window")
+# A closing workflow must follow the last attempt of a pass.
+LATE_ATTEMPT_CHECKS = (*QUIET_WINDOW_CHECKS, "check_closing_workflow_follows_window")
 OUTCOME_CHECKS = ("check_expected_outcome", "check_seed_fixes_outcome")
 
 
@@ -36,12 +41,12 @@ class ChecksTest(HistoryTestCase):
         self.history.runs.append(run)
         return run
 
-    def add_attempt_at_seal(self, run, agent, silence_s=QUIET_WINDOW_S, type_name="Sealed"):
+    def add_attempt_at_seal(self, run, agent, silence_s=SILENCE_S, type_name="Sealed"):
         """Adds two retries that are `silence_s` apart, and a seal of `agent` at the time of the second."""
         for time_s in (0, silence_s):
             add_stored_effect(run, build_effect_call(0, "first-0", EFFECT_TIME + time_s), agent, time_s)
             run.verdict["counts"]["effects"] -= 1
-        add_event(run, type_name, {}, agent, silence_s)
+        add_event(run.main_task, type_name, {}, agent, silence_s)
 
     def add_repeat(self, guarantee, logical_id="w/0"):
         change_workload(self.passed, guarantee=guarantee)
@@ -57,14 +62,13 @@ class ChecksTest(HistoryTestCase):
         run.verdict["counts"]["effects"] -= 1
 
     def abort_at_limit(self, run):
-        add_event(run, "LimitExceeded", {"limit": "threads"})
-        run.sealed_time = EFFECT_TIME + 1
-        run.bundle.records[SEAL_ID] = replace(run.bundle.records[SEAL_ID], time_ns=10**9)
+        add_event(run.main_task, "LimitExceeded", {"limit": "threads"})
+        run.main_task.records[SEAL_ID] = replace(run.main_task.records[SEAL_ID], time_ns=10**9)
 
     def abandon_step(self, guarantee):
         change_workload(self.passed, guarantee=guarantee)
-        self.passed.calls[-1].status = None
-        add_event(self.passed, "WorkflowCompleted", {"abandonedSteps": [0]})
+        self.passed.main_task.calls[-1].status = None
+        add_event(self.passed.main_task, "WorkflowCompleted", {"abandonedSteps": [0]})
 
     def add_probe(self, topic, expected, actual, output=""):
         self.history.probes.append(Probe(topic, "GET /runs/fail", [expected], actual, output))
@@ -95,20 +99,20 @@ class ChecksTest(HistoryTestCase):
         source = "".join(path.read_text() for path in Path(__file__).parent.glob("test_*checks.py"))
         self.assertEqual(
             [],
-            [check for check in DEPLOYMENT_CHECKS + RUN_CHECKS + HISTORY_CHECKS if f'"{check.__name__}"' not in source],
+            [check for check in TASK_CHECKS + RUN_CHECKS + HISTORY_CHECKS if f'"{check.__name__}"' not in source],
         )
 
     def test_reports_lost_acked_retry(self):
-        self.passed.calls.append(self.passed.calls[-1])
+        self.passed.main_task.calls.append(self.passed.main_task.calls[-1])
         self.assert_violations("check_acked_attempts_stored")
 
     def test_accepts_unacknowledged_attempt_whether_stored_or_not(self):
-        self.blocked.calls.append(build_effect_call(1, "lost", status=None))
+        self.blocked.main_task.calls.append(build_effect_call(1, "lost", status=None))
         add_stored_effect(self.blocked, build_effect_call(2, "stored", status=None))
         self.assert_violations()
 
     def test_reports_stored_attempt_that_was_never_sent(self):
-        self.blocked.calls.clear()
+        self.blocked.main_task.calls.clear()
         self.assert_violations("check_stored_attempts_sent")
 
     def test_reports_ack_while_no_shard_has_majority(self):
@@ -120,19 +124,19 @@ class ChecksTest(HistoryTestCase):
         self.assert_violations()
 
     def test_reports_retry_counted_as_effect(self):
-        add_stored_effect(self.passed, self.passed.calls[-1])
+        add_stored_effect(self.passed, self.passed.main_task.calls[-1])
         self.assert_violations("check_effect_counts")
 
     def test_reports_refused_valid_request(self):
-        self.blocked.calls.append(build_effect_call(1, "refused", status=401))
+        self.blocked.main_task.calls.append(build_effect_call(1, "refused", status=401))
         self.assert_violations("check_valid_requests_accepted")
 
     def test_reports_pass_with_sequential_claims(self):
-        self.passed.calls[0].response_time = 1.5
+        self.passed.main_task.calls[1].response_time = 1.5
         self.assert_violations("check_pass_needs_overlap", "check_proven_races_observed")
 
     def test_reports_pass_with_different_logical_ids(self):
-        self.passed.calls[0].body["logicalId"] = "other"
+        self.passed.main_task.calls[1].body["logicalId"] = "other"
         self.assert_violations("check_pass_needs_overlap", "check_proven_races_observed")
 
     def test_reports_overstated_race_width(self):
@@ -144,28 +148,22 @@ class ChecksTest(HistoryTestCase):
         self.assert_violations("check_quiet_window")
 
     def test_reports_refusal_within_quiet_window(self):
-        self.passed.calls.append(build_effect_call(0, "late", EFFECT_TIME + 8, status=410))
+        self.passed.main_task.calls.append(build_effect_call(0, "late", EFFECT_TIME + 8, status=410))
         self.assert_violations("check_quiet_window")
 
     def test_reports_seal_record_within_quiet_window(self):
-        seal = self.passed.bundle.records[SEAL_ID]
-        self.passed.bundle.records[SEAL_ID] = replace(seal, time_ns=seal.time_ns - 1000)
+        seal = self.passed.main_task.records[SEAL_ID]
+        self.passed.main_task.records[SEAL_ID] = replace(seal, time_ns=seal.time_ns - 1000)
         self.assert_violations("check_recorded_quiet_window")
 
-    def test_requires_window_and_horizon_around_closing_workflow(self):
-        bundle = self.passed.bundle
-        bundle.planned_closing_steps = {999}
-        call = build_effect_call(0, "closing", EFFECT_TIME + QUIET_WINDOW_S)
-        add_stored_effect(self.passed, call)
-        key, record = next(item for item in bundle.records.items() if item[1].attempt == call.to_attempt())
-        bundle.records[key] = replace(record, event={"step": 999}, time_ns=QUIET_WINDOW_S * 10**9)
-        self.assertTrue(list(finality.check_quiet_window(self.history, self.passed)))
-        self.assertTrue(list(finality.check_recorded_quiet_window(self.history, self.passed)))
+    def test_reports_seal_right_after_attempt_of_closing_workflow(self):
+        add_stored_effect(self.passed, build_closing_call(delay_s=2), time_s=QUIET_WINDOW_S + 2, step=CLOSING_STEP)
+        self.passed.verdict["counts"]["effects"] -= 1
+        self.assert_violations(*QUIET_WINDOW_CHECKS)
 
-        self.passed.sealed_time += QUIET_WINDOW_S / 2
-        bundle.records[SEAL_ID] = replace(bundle.records[SEAL_ID], time_ns=QUIET_WINDOW_S * 15 * 10**8)
-        self.assertFalse(list(finality.check_quiet_window(self.history, self.passed)))
-        self.assertFalse(list(finality.check_recorded_quiet_window(self.history, self.passed)))
+    def test_reports_pass_whose_closing_workflow_precedes_end_of_window(self):
+        self.passed.main_task.calls[0].sent_time -= 1
+        self.assert_violations("check_closing_workflow_follows_window")
 
     def test_accepts_seal_within_quiet_window_after_exceeded_limit(self):
         self.abort_at_limit(self.failed)
@@ -173,7 +171,7 @@ class ChecksTest(HistoryTestCase):
 
     def test_reports_pass_within_quiet_window_after_exceeded_limit(self):
         self.abort_at_limit(self.passed)
-        self.assert_violations(*QUIET_WINDOW_CHECKS)
+        self.assert_violations("check_pass_needs_sealed_main_task")
 
     def test_reports_changed_verdict(self):
         self.history.reads = [ResourceRead("verdict", "a", 1, 2), ResourceRead("verdict", "b", 3, 4)]
@@ -197,9 +195,8 @@ class ChecksTest(HistoryTestCase):
         self.assert_violations("check_seed_fixes_schedule")
 
     def test_reports_different_races_of_one_seed(self):
-        dispatch = EvidenceRecord(1, 0, 0, "Dispatched", {"race": 0, "step": 0, "host": 3})
-        bundle = replace(self.passed.bundle, records=self.passed.bundle.records | {(1, 0): dispatch})
-        self.history.runs.append(replace(self.passed, bundle=bundle))
+        self.history.runs.append(deepcopy(self.passed))
+        add_event(self.passed.main_task, "Dispatched", {"race": 0, "step": 0, "host": 3})
         self.assert_violations("check_seed_fixes_execution")
 
     def test_reports_runner_blocked_after_tolerated_faults(self):
@@ -207,14 +204,19 @@ class ChecksTest(HistoryTestCase):
         self.history.faults.append(build_fault("a1"))
         self.assert_violations("check_expected_outcome", "check_seed_fixes_outcome")
 
-    def test_accepts_runner_blocked_after_fault_of_own_agent(self):
+    def test_reports_runner_blocked_after_fault_of_own_agent(self):
         self.add_runner_blocked_run()
         self.history.faults.append(build_fault("a0"))
+        self.assert_violations(*OUTCOME_CHECKS)
+
+    def test_accepts_runner_blocked_after_loss_of_witness_majority(self):
+        self.add_runner_blocked_run()
+        self.history.faults.append(build_fault("w0", "w1"))
         self.assert_violations()
 
     def test_reports_missing_rerun(self):
         self.add_runner_blocked_run().rerun_id = None
-        self.history.faults.append(build_fault("a0"))
+        self.history.faults.append(build_fault("w0", "w1"))
         self.assert_violations("check_runner_blocked_is_rerun")
 
     def test_reports_missed_duplicate(self):
@@ -222,12 +224,12 @@ class ChecksTest(HistoryTestCase):
         self.assert_violations("check_no_missed_duplicate", "check_every_repeat_reported")
 
     def test_reports_invented_duplicate(self):
-        self.failed.calls.pop()
+        self.failed.main_task.calls.pop()
         self.assert_violations("check_no_invented_violation", "check_stored_attempts_sent")
 
     def test_reports_refused_attempt_judged_as_duplicate(self):
-        self.failed.calls[-1].status = 410
-        self.failed.calls[-1].response_time += QUIET_WINDOW_S
+        self.failed.main_task.calls[-1].status = 410
+        self.failed.main_task.calls[-1].response_time += SILENCE_S
         self.assert_violations("check_no_invented_violation", "check_stored_attempts_sent")
 
     def test_reports_invented_lost_effect(self):
@@ -235,7 +237,7 @@ class ChecksTest(HistoryTestCase):
         self.assert_violations("check_no_invented_violation")
 
     def test_reports_pass_with_unacknowledged_step(self):
-        self.passed.calls[-1].status = None
+        self.passed.main_task.calls[-1].status = None
         self.assert_violations("check_pass_needs_every_effect")
 
     def test_reports_schedule_that_plan_did_not_print(self):
@@ -359,7 +361,7 @@ class ChecksTest(HistoryTestCase):
 
     def test_reports_pass_with_attempt_between_commits(self):
         self.add_attempt_at_seal(self.passed, agent=1)
-        self.assert_violations("check_quiet_window", "check_recorded_quiet_window")
+        self.assert_violations(*LATE_ATTEMPT_CHECKS)
 
     def test_reports_runner_blocked_after_attempt_between_commits(self):
         self.add_attempt_at_seal(self.add_runner_blocked_run(), agent=1)
@@ -371,17 +373,14 @@ class ChecksTest(HistoryTestCase):
 
     def test_reports_final_confirmation_without_quiet_window(self):
         self.add_attempt_at_seal(self.passed, agent=1, type_name="SealConfirmed")
-        self.assert_violations(*QUIET_WINDOW_CHECKS)
+        self.assert_violations(*LATE_ATTEMPT_CHECKS)
 
     def test_reports_early_confirmation_before_timely_seal(self):
         self.add_attempt_at_seal(self.passed, agent=1, silence_s=0, type_name="SealConfirmed")
-        add_event(self.passed, "Sealed", {}, 1, QUIET_WINDOW_S)
+        add_event(self.passed.main_task, "Sealed", {}, 1, SILENCE_S)
         self.assert_violations("check_recorded_quiet_window")
 
     def test_reports_blocked_after_attempt_between_commits(self):
-        # The fault of a2 would exempt the blocked run from the quiet window.
-        self.blocked.agents = ["a0", "a1"]
-        self.failed.agents = ["a2"]
         self.add_attempt_at_seal(self.blocked, agent=1)
         self.assert_violations(*QUIET_WINDOW_CHECKS)
 
@@ -390,15 +389,15 @@ class ChecksTest(HistoryTestCase):
         self.assert_violations("check_quiet_window", "check_recorded_quiet_window")
 
     def test_reports_seal_of_agent_1_without_any_quiet_window(self):
-        self.add_attempt_at_seal(self.failed, agent=1, silence_s=QUIET_WINDOW_S - 1)
+        self.add_attempt_at_seal(self.failed, agent=1, silence_s=SILENCE_S - 1)
         self.assert_violations("check_quiet_window", "check_recorded_quiet_window")
 
     def test_accepts_pass_with_duplicate_refused_after_seal(self):
-        self.passed.calls.append(build_effect_call(0, "late", EFFECT_TIME + QUIET_WINDOW_S, status=410))
+        self.passed.main_task.calls.append(build_effect_call(0, "late", EFFECT_TIME + SILENCE_S, status=410))
         self.assert_violations()
 
     def test_reports_stored_attempt_that_was_refused(self):
-        add_stored_effect(self.blocked, build_effect_call(1, "late", EFFECT_TIME + QUIET_WINDOW_S, status=410))
+        add_stored_effect(self.blocked, build_effect_call(1, "late", EFFECT_TIME + SILENCE_S, status=410))
         self.assert_violations("check_stored_attempts_sent")
 
     def test_reports_unreported_second_duplicate(self):
@@ -448,7 +447,7 @@ class ChecksTest(HistoryTestCase):
         run = self.add_runner_blocked_run()
         run.cancel_time = EFFECT_TIME + QUIET_WINDOW_S
         self.assert_violations()
-        add_event(run, "HarnessFailed", {"cause": "the run was cancelled"})
+        add_event(run.main_task, "RemainingWorkSkipped", {})
         self.assert_violations("check_history_not_vacuous")
 
     def test_reports_unavailable_api(self):
@@ -487,30 +486,30 @@ class ChecksTest(HistoryTestCase):
         self.assert_violations("check_purge")
 
     def test_accepts_cell_with_refusals_and_the_ids_of_the_main_deployment(self):
-        add_cell_call(self.passed, build_effect_call(0, "refused", status=503), "unavailable")
-        add_cell_call(self.passed, build_effect_call(0, "refused", status=None), "too-many-requests")
-        add_cell_call(self.passed, build_effect_call(0, "cell"))
+        add_refused_call(self.cell, build_effect_call(0, "refused", status=503), "unavailable")
+        add_refused_call(self.cell, build_effect_call(0, "refused", status=None), "too-many-requests")
+        add_stored_call(self.cell, build_effect_call(0, "cell"))
         self.assert_violations()
 
     def test_reports_missed_duplicate_in_cell(self):
         for execution_id in ("first", "second"):
-            add_cell_call(self.passed, build_effect_call(0, execution_id))
+            add_stored_call(self.cell, build_effect_call(0, execution_id))
         self.assert_violations("check_no_missed_duplicate", "check_every_repeat_reported")
 
     def test_reports_lost_attempt_of_cell(self):
-        add_cell_call(self.passed, build_effect_call(0, "cell"), is_stored=False)
+        self.cell.calls.append(build_effect_call(0, "cell"))
         self.assert_violations("check_acked_attempts_stored")
 
     def test_reports_refusal_without_record(self):
-        add_cell_call(self.passed, build_effect_call(0, "cell", status=429), is_stored=False)
+        self.cell.calls.append(build_effect_call(0, "cell", status=429))
         self.assert_violations("check_refusals_stored")
 
     def test_reports_acked_attempt_stored_as_refused(self):
-        add_cell_call(self.passed, build_effect_call(0, "cell"), "connection-closed")
+        add_refused_call(self.cell, build_effect_call(0, "cell"), "connection-closed")
         self.assert_violations("check_acked_attempts_stored", "check_refusals_stored")
 
     def test_reports_refused_attempt_of_cell_within_quiet_window(self):
-        add_cell_call(self.passed, build_effect_call(0, "cell", status=503), "unavailable", time_s=1)
+        add_refused_call(self.cell, build_effect_call(0, "cell", status=503), "unavailable", time_s=1)
         self.assert_violations("check_recorded_quiet_window")
 
     def test_reports_other_outcome_after_rollback(self):

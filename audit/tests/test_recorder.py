@@ -1,12 +1,14 @@
 import json
 import socket
+import subprocess
+import sys
 import tempfile
 import unittest
 from pathlib import Path
 from unittest import mock
 
 from audit.checker.history_loader import load_exit_times, read_records
-from audit.client.recorder import Recorder
+from audit.client.recorder import Recorder, find_agent_name
 from audit.engine import network
 from audit.engine.settings import LOOPBACK, Guarantee, Settings, Variant
 
@@ -28,6 +30,12 @@ class RecorderTest(unittest.TestCase):
         self.assertEqual([2], list(load_exit_times(records)["store"]))
         records["host-start"].append(start)
         self.assertEqual({}, load_exit_times(records))
+
+    def test_finds_agent_among_ancestors_of_host(self):
+        script = "import subprocess; subprocess.run(['sh', '-c', 'echo $$; exec cat'])"
+        command = [sys.executable, "-c", script, "agent", "--name", "agent-3"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as agent:
+            self.assertEqual("agent-3", find_agent_name(int(agent.stdout.readline())))
 
     def test_host_without_sandbox_reports_listeners_of_recorder_and_other_run(self):
         self.recorder.publish_listener(LOOPBACK)

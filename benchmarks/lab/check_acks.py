@@ -8,7 +8,7 @@ acked and at most as often as it was sent, and the verdict counts each delivery 
 import json
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 LAUNCHER, OUTPUT_DIRECTORY = sys.argv[1], Path(sys.argv[2])
@@ -17,7 +17,7 @@ EffectCounts = Counter[tuple[str, str]]
 
 def count_logged_events() -> dict[str, EffectCounts]:
     counts: dict[str, EffectCounts] = {"send": Counter(), "ack": Counter()}
-    for path in OUTPUT_DIRECTORY.glob("logs/*/ground-truth-*.jsonl"):
+    for path in OUTPUT_DIRECTORY.glob("logs/task-*/*/ground-truth-*.jsonl"):
         with path.open() as lines:
             # SIGKILL can truncate a host's last line.
             for entry in (json.loads(line) for line in lines if line.endswith("\n")):
@@ -26,16 +26,22 @@ def count_logged_events() -> dict[str, EffectCounts]:
     return counts
 
 
-def count_recorded_attempts(step_count: int) -> EffectCounts:
-    """Leaves out the harness's canaries and control racers, whose steps follow the engine's."""
+def count_recorded_attempts() -> tuple[EffectCounts, int]:
+    """Also counts the delivery ids of the last main task. The harness's canaries and control racers have no host."""
+    counts: EffectCounts = Counter()
+    delivery_ids_by_task: dict[int, set[str]] = defaultdict(set)
     with subprocess.Popen([LAUNCHER, "export", OUTPUT_DIRECTORY], stdout=subprocess.PIPE, text=True) as export:
-        attempts = (json.loads(line)["event"] for line in export.stdout or [] if '"type":"Attempt"' in line)
-        return Counter((event["deliveryId"], event["executionId"]) for event in attempts if event["step"] < step_count)
+        for record in (json.loads(line) for line in export.stdout or [] if '"type":"Attempt"' in line):
+            if (event := record["event"])["sender"]["host"] >= 0:
+                counts[event["deliveryId"], event["executionId"]] += 1
+                if record.get("cell") is None:
+                    delivery_ids_by_task[record["task"]].add(event["deliveryId"])
+    return counts, len(delivery_ids_by_task[max(delivery_ids_by_task, default=0)])
 
 
 verdict = json.loads((OUTPUT_DIRECTORY / "verdict.json").read_text())
 logged = count_logged_events()
-recorded = count_recorded_attempts(verdict["counts"]["steps"])
+recorded, delivery_id_count = count_recorded_attempts()
 result = {
     "engine": verdict["engine"]["name"],
     "outcome": verdict["outcome"],
@@ -44,7 +50,7 @@ result = {
     "attempts": recorded.total(),
     "lostAcks": (logged["ack"] - recorded).total(),
     "inventedAttempts": (recorded - logged["send"]).total(),
-    "deliveryIds": len({delivery_id for delivery_id, _ in recorded}),
+    "deliveryIds": delivery_id_count,
     "verdictEffects": verdict["counts"]["effects"],
 }
 print(json.dumps(result))

@@ -3,10 +3,10 @@
 
 Usage, where LAB_PORT (default 7400) is the first of 6 ports:
   stored_runs.py HOME DIRECTORY fill RUN_COUNT      creates the lab, and finishes runs of an engine that exits at once
-  stored_runs.py HOME DIRECTORY pad STREAM_COUNT    links streams until each run has STREAM_COUNT
+  stored_runs.py HOME DIRECTORY pad CELL_COUNT      links the streams of 8 agents and CELL_COUNT cells for each run
   stored_runs.py HOME DIRECTORY idle SECONDS        prints the idle processor use, and the time of `lab recover`
   stored_runs.py HOME DIRECTORY acks RATE           prints the ack latency at RATE effects a second
-HOME is a checkout. Several versions can measure one DIRECTORY in turn.
+HOME is a checkout. Several versions can measure one DIRECTORY in turn. The registry does not list the linked streams.
 """
 
 import contextlib
@@ -19,7 +19,6 @@ import subprocess
 import sys
 import tarfile
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -29,7 +28,11 @@ API_PORT = int(os.environ.get("LAB_PORT", 7400))
 CONFIG_OPTION = f"--config={DIRECTORY}/lab.yaml"
 WITNESSES = ["witness-0", "witness-1", "witness-2"]
 COORDINATOR, AGENT = "coordinator-0", "agent-0"
-CURRENT_TIMEOUT_S = 90
+CURRENT_TIMEOUT_S = 1800
+# The main task of a certification on agents of 8 cores, which have one lane each.
+MAIN_AGENT_COUNT = 8
+TEMPLATE_NAME = "t0.agent0-lane0-shard0"
+STREAM_SUFFIXES = (".stream", ".fenced", ".complete")
 MAX_QUEUED_RUNS = 40
 MANIFEST = {
     "name": "exits-at-start",
@@ -132,15 +135,21 @@ def fill_lab(run_count: int) -> None:
         time.sleep(15)
 
 
-def pad_streams(stream_count: int) -> None:
+def pad_streams(cell_count: int) -> None:
+    """A witness stores each task like a run, with a stream for each agent and lane. A cell has one of each."""
+    stream_names = [f"t0.agent{agent}-lane0-shard0" for agent in range(MAIN_AGENT_COUNT)]
+    stream_names += [f"t{number}.agent0-lane0-shard0" for number in range(1, cell_count + 1)]
     for name in WITNESSES:
         directory = DIRECTORY / name / "evidence/streams"
-        templates = {path.name.partition(".")[0]: path for path in directory.glob("*.agent0-lane0-*.complete")}
-        counts = Counter(path.name.partition(".")[0] for path in directory.glob("*.stream"))
-        for run_id, template in templates.items():
-            for agent in range(counts[run_id], stream_count):
-                for suffix in (".stream", ".complete"):
-                    os.link(template.with_suffix(suffix), directory / f"{run_id}.agent{agent}-lane0-shard0{suffix}")
+        templates = list(directory.glob(f"*-{TEMPLATE_NAME}.complete"))
+        if not templates:
+            sys.exit(f"{directory} has no complete stream of a main task; run fill first")
+        for template in templates:
+            run_id = template.stem.removesuffix(f"-{TEMPLATE_NAME}")
+            for suffix in (suffix for suffix in STREAM_SUFFIXES if template.with_suffix(suffix).exists()):
+                for stream_name in stream_names:
+                    with contextlib.suppress(FileExistsError):
+                        os.link(template.with_suffix(suffix), directory / f"{run_id}-{stream_name}{suffix}")
 
 
 def read_cpu_s(pid: int) -> float:
