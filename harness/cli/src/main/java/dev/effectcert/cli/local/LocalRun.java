@@ -105,7 +105,8 @@ public final class LocalRun {
                 ? OutputDirectories.lockMarker(outputDirectory)
                 : OutputDirectories.claimDirectory(outputDirectory)) {
             Files.writeString(outputDirectory.resolve(MANIFEST_PATH_FILE), manifestFile.toAbsolutePath() + "\n");
-            if (options.getUpgradeFrom() instanceof String build) {
+            String build = options.getUpgradeFrom();
+            if (build != null) {
                 Files.writeString(
                         outputDirectory.resolve(PREVIOUS_MANIFEST_PATH_FILE),
                         EngineLocator.locateManifest(build).toAbsolutePath() + "\n");

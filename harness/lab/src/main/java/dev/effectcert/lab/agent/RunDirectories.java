@@ -141,7 +141,8 @@ public final class RunDirectories implements AutoCloseable {
         Path archive = Files.createDirectory(parent).resolve("build.zip");
         Path directory = parent.resolve("build");
         Set<String> names = new HashSet<>(extractBuild(request.build(), request.outageTimeout(), archive, directory));
-        if (request.previousBuild() instanceof Build previous) {
+        Build previous = request.previousBuild();
+        if (previous != null) {
             extractBuild(previous, request.outageTimeout(), archive, directory.resolve(PREVIOUS_BUILD_DIRECTORY))
                     .forEach(name -> names.add(PREVIOUS_BUILD_DIRECTORY + "/" + name));
         }

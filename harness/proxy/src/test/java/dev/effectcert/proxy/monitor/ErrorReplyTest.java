@@ -41,7 +41,7 @@ class ErrorReplyTest {
         Link link = openPostgres(LinkKind.SERVICE);
         link.exchangeData(encodeQuery("SELECT " + nameWorkflow(3)), IDLE);
         link.exchangeData(encodeQuery("BEGIN; UPDATE " + nameWorkflow(7)), IN_TRANSACTION);
-        recorder.timeNs += 5;
+        recorder.timeNs = 5;
 
         link.exchangeData(encodeQuery("COMMIT"), encodeError("40001") + IDLE);
 
@@ -91,7 +91,7 @@ class ErrorReplyTest {
         for (int index = 0; index < 3; index++) {
             link.exchangeData(GET, "-LOADING\r\n");
             link.exchangeData("*2\r\n$3\r\nGET\r\n$" + name.length() + "\r\n" + name + "\r\n", "-LOADING\r\n");
-            recorder.timeNs += Duration.ofMillis(60).toNanos();
+            recorder.timeNs = Duration.ofMillis(60).multipliedBy(index + 1L).toNanos();
         }
 
         assertThat(listErrors()).extracting(ErrorReply::workflow).containsExactly(null, 7, 7, null, 7);

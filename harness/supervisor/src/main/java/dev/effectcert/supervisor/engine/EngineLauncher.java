@@ -251,7 +251,8 @@ public final class EngineLauncher implements AutoCloseable {
                 runDirectory.createDataDirectory(processName),
                 runDirectory.createLogDirectory(processName),
                 runDirectory.getScratchDirectory(processName),
-                clocks == null ? List.of() : List.of(runDirectory.createClockDirectory()));
+                clocks == null ? List.of() : List.of(runDirectory.createClockDirectory()),
+                List.of(buildDirectory));
     }
 
     private Map<String, String> createVariables(EngineCommand command) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOStream;
 
 /**
@@ -17,10 +18,16 @@ import org.apache.commons.io.function.IOStream;
  *
  * @param scratch backs its private /tmp and the like; created on demand
  * @param harnessDirectories those through which the harness instruments the process
+ * @param builds stay readable, since a later process of the node may run in one of them
  */
-public record NodeDirectories(Path data, Path logs, Path scratch, List<Path> harnessDirectories) {
+public record NodeDirectories(Path data, Path logs, Path scratch, List<Path> harnessDirectories, List<Path> builds) {
+
     private static final int TEMPORARY_MODE = 01777;
     private static final int PARENT_MODE = 0755;
+
+    public NodeDirectories(Path data, Path logs, Path scratch, List<Path> harnessDirectories) {
+        this(data, logs, scratch, harnessDirectories, List.of());
+    }
 
     /**
      * Creates the directories below {@code scratch}, and returns the mounts of the node's otherwise read-only file system.
@@ -30,10 +37,12 @@ public record NodeDirectories(Path data, Path logs, Path scratch, List<Path> har
      */
     List<BindMount> createMounts(List<Path> temporaryDirectories, List<Path> programPaths) throws IOException {
         List<Path> visiblePaths = new ArrayList<>(List.of(data, logs));
-        IOStream.of(programPaths).filter(Files::exists).forEach(path -> {
-            visiblePaths.add(path.toAbsolutePath().normalize());
-            visiblePaths.add(path.toRealPath());
-        });
+        IOStream.adapt(Stream.concat(programPaths.stream(), builds.stream()))
+                .filter(Files::exists)
+                .forEach(path -> {
+                    visiblePaths.add(path.toAbsolutePath().normalize());
+                    visiblePaths.add(path.toRealPath());
+                });
         List<BindMount> mounts = new ArrayList<>();
         for (Path directory : temporaryDirectories) {
             // A build that is /tmp itself cannot be told apart from the other files there, so /tmp stays read-only.
