@@ -10,6 +10,7 @@ import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.coordinator.TaskCoordinator;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
@@ -102,7 +103,7 @@ final class DaemonLab implements AutoCloseable {
         Manifest manifest = Manifests.load(manifestFile);
         RunDescription run =
                 new RunDescription(runId, "test", "sha256:0", 4, manifest, Profiles.load(profile.toString()), 2, 1, 1);
-        Placement placement = Placement.createForShards(List.of(addresses.subList(0, 3)));
+        Placement placement = Placement.createForShards(StepTokens.generateKey(), List.of(addresses.subList(0, 3)));
         return new RunRegistration(run, placement.encodeJson(), Instant.now());
     }
 

@@ -1,6 +1,5 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.transport.Address;
 import java.util.List;
 
@@ -13,9 +12,8 @@ import java.util.List;
 public record Placement(String tokenKey, List<List<Address>> shards, List<Address> agents) {
     private static final DocumentFormat<Placement> FORMAT = new DocumentFormat<>(Placement.class, 1);
 
-    /** Draws a new secret. */
-    public static Placement createForShards(List<List<Address>> shards) {
-        return new Placement(StepTokens.generateKey(), shards, List.of());
+    public static Placement createForShards(String tokenKey, List<List<Address>> shards) {
+        return new Placement(tokenKey, shards, List.of());
     }
 
     public static Placement decodeJson(String json) {

@@ -9,6 +9,7 @@ import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.TaskCoordinator;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.registry.RunRegistration;
@@ -78,7 +79,10 @@ public final class LocalCoordinator implements AutoCloseable {
         RunRegistration registration = context.registry()
                 .getRun(run.runId())
                 .orElseGet(() -> new RunRegistration(
-                        run, Placement.createForShards(shards).encodeJson(), submittedAt));
+                        run,
+                        Placement.createForShards(StepTokens.generateKey(), shards)
+                                .encodeJson(),
+                        submittedAt));
         return new RunExecution(
                 tasks,
                 registration,

@@ -9,6 +9,7 @@ import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.coordinator.SharedJudge;
 import dev.effectcert.coordinator.StaleEpochException;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.archive.ScratchDirectory;
@@ -217,7 +218,7 @@ final class RunWorker {
                         .findPreviousBuild(spec)
                         .map(RunDirectories::describePreviousBuild)
                         .orElse(null));
-        Placement placement = Placement.createForShards(config.listShardAddresses());
+        Placement placement = Placement.createForShards(StepTokens.generateKey(), config.listShardAddresses());
         return new RunRegistration(run, placement.encodeJson(), allocation.startedAt());
     }
 }
