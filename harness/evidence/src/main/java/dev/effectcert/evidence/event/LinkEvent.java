@@ -7,7 +7,7 @@ import java.util.List;
 public sealed interface LinkEvent extends Event {
     /**
      * A connection that {@code sender} had opened to {@code target} has ended, or was refused. So has one that a member had
-     * opened to {@code sender}, if a call on it was unfinished; {@code target} is then that member. Ends that are part of
+     * opened to {@code sender}, if a call on it was unfinished; {@code target} is then that member, and the end may be that of one HTTP/2 stream. Ends that are part of
      * normal operation have no record:
      *
      * <ul>

@@ -11,7 +11,7 @@ public sealed interface PushEvent extends Event {
 
     /**
      * A connection from {@code caller} to {@code sender} has ended with an unfinished call, or with a response that the
-     * proxy still held. A {@link LinkEvent.ConnectionEnded} says who ended it.
+     * proxy still held. Or the caller has cancelled one call on it. A {@link LinkEvent.ConnectionEnded} says who ended it.
      *
      * @param callAgesNs for each workflow that the caller has named since the connection last had no call, how long ago
      *     it first did so

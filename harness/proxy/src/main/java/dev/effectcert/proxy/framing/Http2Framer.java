@@ -166,6 +166,9 @@ final class Http2Framer implements Framer {
 
         @Override
         void readReset(int streamId) {
+            if (fromClient && streamsById.containsKey(streamId)) {
+                pending.reportCancellation();
+            }
             closeStream(streamId, fromClient);
         }
 

@@ -61,6 +61,10 @@ final class PendingRequests {
         return requests.contains(request) ? Rejection.Turn.LATER : Rejection.Turn.NEVER;
     }
 
+    void reportCancellation() {
+        listener.onCallCancelled();
+    }
+
     void endAllRequests() {
         while (!requests.isEmpty()) {
             listener.onRequestEnded(requests.remove());

@@ -12,6 +12,9 @@ public interface RequestListener {
     /** Called when {@code error} answers {@code request}, before that request ends. */
     default void onTransientError(Request request, TransientError error) {}
 
+    /** Called when the client resets an HTTP/2 stream that the server has not ended. The connection stays open. */
+    default void onCallCancelled() {}
+
     /** Called when the connection begins TLS or GSSAPI encryption. */
     default void onEncrypted() {}
 }

@@ -52,6 +52,11 @@ public final class ShapeRedactor {
             }
 
             @Override
+            public void onCallCancelled() {
+                listener.onCallCancelled();
+            }
+
+            @Override
             public void onEncrypted() {
                 listener.onEncrypted();
             }

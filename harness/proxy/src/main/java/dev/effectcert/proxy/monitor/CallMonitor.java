@@ -67,17 +67,26 @@ final class CallMonitor implements ConnectionObserver {
         host.recordEncryption(caller);
     }
 
+    /** To reset its stream is how an HTTP/2 client ends one call, for which that of HTTP/1.1 closes the connection. */
+    @Override
+    public void onCallCancelled() {
+        recordInterruption(Initiator.TARGET);
+    }
+
     @Override
     public void onEnded(ConnectionEnd end) {
-        if (end.cause() == Cause.REFUSED || !(end.hasLostMessage() || interruptsCall(end))) {
-            return;
+        if (end.cause() != Cause.REFUSED && (end.hasLostMessage() || interruptsCall(end))) {
+            recordInterruption(
+                    switch (end.cause()) {
+                        case FAULT -> Initiator.HARNESS;
+                        case SERVER -> Initiator.HOST;
+                        case CLIENT, REFUSED -> Initiator.TARGET;
+                    });
         }
+    }
+
+    private void recordInterruption(Initiator initiator) {
         long nowNs = host.getTimeNs();
-        Initiator initiator = switch (end.cause()) {
-            case FAULT -> Initiator.HARNESS;
-            case SERVER -> Initiator.HOST;
-            case CLIENT, REFUSED -> Initiator.TARGET;
-        };
         host.recordUnlessStopped(new ConnectionEnded(
                 host.getSender(),
                 caller,
