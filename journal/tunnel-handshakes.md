@@ -69,3 +69,9 @@ cannot give a pass.
 for a resend's silence. What else delays a canary and an engine's request alike has its own record: the listening socket is on a
 monitored event loop, and a slow witness gives `WitnessStalled` and an `AckAnomaly` for each attempt. Recording the timeout as a
 stall would only explain repeats of steps whose own acks were prompt.
+
+## The cost of tasks
+
+With a task for each cell, the audit's TLS lab finished no run: the coordinator spent two cores in PBKDF2, and its fences timed out. Each call of `WitnessClient` made a client for each replica, and Vert.x
+builds a PKCS #12 key store for each client. Every running task is read once a second. The keys are now parsed once for each process, and a call reuses the connections of one that ended in the last 5 s.
+One shared connection for each replica was not chosen, since all exports would then pass through one event loop.

@@ -52,7 +52,7 @@ public final class JsonClient implements AutoCloseable {
         this.credentials = credentials;
         eventLoop = vertx.getOrCreateContext();
         client = vertx.httpClientBuilder()
-                .with(SocketOptions.configureTls(new HttpClientOptions(), credentials))
+                .with(SocketOptions.configureTls(vertx, new HttpClientOptions(), credentials))
                 .with(new PoolOptions()
                         .setHttp1MaxSize(MAX_CONNECTIONS_PER_SERVER)
                         .setMaxWaitQueueSize(MAX_QUEUED_CALLS_PER_SERVER))

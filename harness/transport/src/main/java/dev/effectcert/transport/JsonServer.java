@@ -36,8 +36,9 @@ public final class JsonServer implements AutoCloseable {
     /** Throws {@link IllegalArgumentException} for a non-loopback {@code address} without TLS. */
     public JsonServer(Vertx vertx, Credentials credentials, Address address) {
         this.address = address;
-        server = vertx.createHttpServer(SocketOptions.configureServer(new HttpServerOptions(), credentials, address)
-                .setHttp2ClearTextEnabled(false));
+        server = vertx.createHttpServer(
+                SocketOptions.configureServer(vertx, new HttpServerOptions(), credentials, address)
+                        .setHttp2ClearTextEnabled(false));
         server.connectionHandler(
                 connection -> connection.exceptionHandler(failure -> LOG.debug("connection failed", failure)));
         router = Router.router(vertx);

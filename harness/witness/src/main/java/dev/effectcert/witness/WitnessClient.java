@@ -20,13 +20,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** The witness as gateways and coordinators use it. It is thread-safe and holds no connection between calls. */
+/** The witness as gateways and coordinators use it. It is thread-safe, and closes the connections that no call has used for 5 s. */
 public final class WitnessClient {
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Each running task is read every second, which must not cost a TLS handshake with every replica. */
+    private final Deque<IdleConnections> idleConnections = new ConcurrentLinkedDeque<>();
 
     private final Vertx vertx;
     private final Credentials credentials;
@@ -53,7 +59,7 @@ public final class WitnessClient {
                 connections.shards.subList(0, run.shardCount()),
                 preferredShard,
                 connections.scheduler,
-                connections::close);
+                connections::disconnect);
     }
 
     /**
@@ -62,7 +68,7 @@ public final class WitnessClient {
      * @throws IOException if the shard has no caught-up majority for {@code timeout}
      */
     public StreamSeal recoverStream(String runId, StreamId stream, Duration timeout) throws IOException {
-        try (Connections connections = new Connections(vertx.getOrCreateContext())) {
+        try (Connections connections = borrowConnections()) {
             return connections.createClient(stream.shard(), timeout).recoverStream(new StreamKey(runId, stream));
         }
     }
@@ -78,14 +84,14 @@ public final class WitnessClient {
 
     /** Like {@link #exportBundle}, but copies only what {@code writer} has not written yet. */
     public Bundle exportSealed(BundleWriter writer, List<StreamSeal> seals, Duration timeout) throws IOException {
-        try (Connections connections = new Connections(vertx.getOrCreateContext())) {
+        try (Connections connections = borrowConnections()) {
             return writer.writeSealed(seals, createSupplier(connections, writer.getRun(), timeout));
         }
     }
 
     /** Copies what the streams of a run in progress hold so far, and passes the new records to {@code listener} on several threads. Blocks. */
     public Bundle exportUnsealed(BundleWriter writer, Consumer<EvidenceRecord> listener) throws IOException {
-        try (Connections connections = new Connections(vertx.getOrCreateContext())) {
+        try (Connections connections = borrowConnections()) {
             // No retries: a later export fetches whatever is unavailable now.
             BundleWriter.StreamSupplier supplier = createSupplier(connections, writer.getRun(), Duration.ZERO);
             return writer.writeUnsealed((chain, batchCount, sink) -> supplier.extendStream(chain, batchCount, batch -> {
@@ -109,12 +115,12 @@ public final class WitnessClient {
                 IntStream.range(0, topology.getShardCount())
                         .mapToObj(shard -> connections.createClient(shard, Duration.ZERO))
                         .toList(),
-                connections::close);
+                connections::disconnect);
     }
 
     /** Irreversibly deletes the run's streams from every shard. Blocks. */
     public void deleteRun(String runId, Duration timeout) throws IOException {
-        try (Connections connections = new Connections(vertx.getOrCreateContext())) {
+        try (Connections connections = borrowConnections()) {
             for (int shard = 0; shard < topology.getShardCount(); shard++) {
                 connections.createClient(shard, timeout).deleteRun(runId);
             }
@@ -127,6 +133,13 @@ public final class WitnessClient {
                     + ", but the witness has " + topology.getShardCount());
         }
     }
+
+    private Connections borrowConnections() {
+        IdleConnections idle = idleConnections.pollFirst();
+        return idle == null ? new Connections(vertx.getOrCreateContext()) : idle.connections();
+    }
+
+    private record IdleConnections(Connections connections, long sinceNs) {}
 
     private final class Connections implements AutoCloseable {
         final VertxScheduler scheduler;
@@ -143,8 +156,19 @@ public final class WitnessClient {
             return new ShardClient(scheduler, shards.get(shard), timeout);
         }
 
+        /** Offers them to later calls. */
         @Override
         public void close() {
+            IdleConnections idle = new IdleConnections(this, System.nanoTime());
+            idleConnections.addFirst(idle);
+            vertx.setTimer(IDLE_TIMEOUT.toMillis(), _ -> {
+                if (idleConnections.removeLastOccurrence(idle)) {
+                    disconnect();
+                }
+            });
+        }
+
+        void disconnect() {
             shards.forEach(replicas -> replicas.forEach(RemoteReplica::close));
         }
     }

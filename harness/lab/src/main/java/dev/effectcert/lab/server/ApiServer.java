@@ -67,10 +67,11 @@ public final class ApiServer implements AutoCloseable {
         this.address = address;
         this.credentialFiles = credentialFiles;
         this.lease = lease;
-        server = vertx.createHttpServer(SocketOptions.configureServer(new HttpServerOptions(), credentials, address)
-                .setClientAuth(ClientAuth.NONE)
-                .setHttp2ClearTextEnabled(false)
-                .setIdleTimeout(IDLE_TIMEOUT_SECONDS));
+        server = vertx.createHttpServer(
+                SocketOptions.configureServer(vertx, new HttpServerOptions(), credentials, address)
+                        .setClientAuth(ClientAuth.NONE)
+                        .setHttp2ClearTextEnabled(false)
+                        .setIdleTimeout(IDLE_TIMEOUT_SECONDS));
         server.connectionHandler(
                 connection -> connection.exceptionHandler(failure -> LOG.debug("connection failed", failure)));
         router = Router.router(vertx);
