@@ -108,7 +108,7 @@ Those figures are of the first design of the placement, with steps of 250 ms. No
 | Question | Options | Chosen |
 |---|---|---|
 | Who decides the outcome? | The loop's tally of results, or the judge | The judge, from the bundle alone, so that `verify` agrees by construction. The loop's outcome only ends the scheduling |
-| How does an agent learn an item? | It fetches a document by the id, or the order carries the item | The order. Agents need no access to the registry. The registry keeps each item once, and a task's record holds indexes: a trace's 1,000 follow-ups are 350 kB, above a document's limit |
+| How does an agent learn an item? | It fetches a document by the id, or the order carries the item | The order. Agents need no access to the registry. The registry keeps items and seals in chunks, and records hold their positions: a trace's 1,000 follow-ups are 350 kB, above a document's limit. The initial items were first assumed to be few, and the first full-size run failed at 263 kB |
 | Do queued runs enter the loop? | All of them, or only admitted ones | Only admitted ones. An active run holds its plan and its builds, and a queue can have 4,000 runs. So `FairQueue` and `AgentPool` remain, for admission and the forecast, and share `HostPlacement` with the scheduler |
 | Task numbers after a restore | Check the witness before each task; draw random numbers; a receipt for each task; a range for each execution | A range of 100,000, counted by the start marks beside the receipts. The witness's first shard is restored too, so it proves nothing, and a receipt for each task costs a sync on every node |
 | Epochs after a restore | Agents would refuse the lower ones until their restart | An offset in the registry. A refused coordinator raises it, and only the holder of the lease can write it |

@@ -121,10 +121,10 @@ public final class TaskCoordinator implements AutoCloseable {
     /** Stores {@code run} before it is submitted. */
     void storeRun(ScheduledRun run) {
         try {
-            store.storeRun(run);
+            store.storeRecords(new TaskPorts.Records(List.of(run), List.of()), Runnable::run);
         } catch (RuntimeException e) {
             termination.completeExceptionally(e);
-            throw e;
+            checkLoop();
         }
     }
 

@@ -1,16 +1,12 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.coordinator.task.TaskPorts;
 import dev.effectcert.coordinator.task.TaskRecord;
-import dev.effectcert.protocol.Json;
 import dev.effectcert.registry.Document;
 import dev.effectcert.registry.RegistryClient;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,33 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskStore {
     private static final String KEY_PREFIX = "schedule/";
-    private static final String RUN_KEY = "run";
-    private static final String ITEMS_KEY = "items";
-    private static final String TASK_KEY = "task";
-
-    // Escaping can double the size, which must stay below the registry's limit of 256 KiB.
-    private static final int MAX_CHUNK_BYTES = 64 << 10;
-
-    private static final DocumentFormat<ScheduledRun> RUN_FORMAT = new DocumentFormat<>(ScheduledRun.class, 1);
-    private static final DocumentFormat<ItemChunk> ITEMS_FORMAT = new DocumentFormat<>(ItemChunk.class, 1);
-    private static final DocumentFormat<StoredTask> TASK_FORMAT = new DocumentFormat<>(StoredTask.class, 1);
-
-    record ItemChunk(List<WorkItem> items) {}
 
     private static final class RunEntry {
         volatile @Nullable ScheduledRun run;
         final Map<Integer, TaskRecord> tasks = new ConcurrentSkipListMap<>();
-        final List<WorkItem> items = new ArrayList<>();
-        final Map<WorkItem, Integer> itemIndexes = new HashMap<>();
+        final RunDocuments documents = new RunDocuments();
         final Map<String, Long> versionsByKey = new ConcurrentHashMap<>();
-        int storedItemCount;
-
-        int indexItem(WorkItem item) {
-            return itemIndexes.computeIfAbsent(item, _ -> {
-                items.add(item);
-                return items.size() - 1;
-            });
-        }
     }
 
     private final RegistryClient registry;
@@ -62,7 +39,7 @@ public final class TaskStore {
     TaskStore(RegistryClient registry, long epoch) {
         this.registry = registry;
         this.epoch = epoch;
-        // The order of the keys puts a run's items first.
+
         registry.listDocuments(KEY_PREFIX).forEach(this::loadDocument);
     }
 
@@ -90,25 +67,17 @@ public final class TaskStore {
                 runs.stream().flatMap(run -> listTasks(run.runId()).stream()).toList());
     }
 
-    void storeRun(ScheduledRun run) {
-        RunEntry entry = getEntry(run.runId());
-        putDocument(entry, formatKey(run.runId(), RUN_KEY, 0), RUN_FORMAT.encodeValue(run));
-        entry.run = run;
-    }
-
-    /** Blocks. Stores the new items first, and then the records concurrently. */
+    /** Blocks. Stores the new chunks first, and then the records concurrently. */
     void storeRecords(TaskPorts.Records records, Executor executor) {
         List<Runnable> writes = new ArrayList<>();
-        records.runs().forEach(run -> writes.add(() -> storeRun(run)));
+        for (ScheduledRun run : records.runs()) {
+            writes.add(prepareWrite(run.runId(), documents -> documents.encodeRun(run), entry -> entry.run = run));
+        }
         for (TaskRecord task : records.tasks()) {
-            String runId = task.id().runId();
-            RunEntry entry = getEntry(runId);
-            StoredTask stored = StoredTask.encodeTask(task, entry::indexItem);
-            storeNewItems(runId, entry);
-            writes.add(() -> {
-                putDocument(entry, formatKey(runId, TASK_KEY, task.id().number()), TASK_FORMAT.encodeValue(stored));
-                entry.tasks.put(task.id().number(), task);
-            });
+            writes.add(prepareWrite(
+                    task.id().runId(),
+                    documents -> documents.encodeTask(task),
+                    entry -> entry.tasks.put(task.id().number(), task)));
         }
         CompletableFuture.allOf(writes.stream()
                         .map(write -> CompletableFuture.runAsync(write, executor))
@@ -121,48 +90,37 @@ public final class TaskStore {
         entries.remove(runId);
     }
 
-    private void storeNewItems(String runId, RunEntry entry) {
-        while (entry.storedItemCount < entry.items.size()) {
-            int endIndex = entry.storedItemCount;
-            for (int byteCount = 0; endIndex < entry.items.size() && byteCount < MAX_CHUNK_BYTES; endIndex++) {
-                byteCount += Json.encode(entry.items.get(endIndex)).length;
-            }
-            putDocument(
-                    entry,
-                    formatKey(runId, ITEMS_KEY, entry.storedItemCount),
-                    ITEMS_FORMAT.encodeValue(new ItemChunk(entry.items.subList(entry.storedItemCount, endIndex))));
-            entry.storedItemCount = endIndex;
-        }
+    private Runnable prepareWrite(
+            String runId, Function<RunDocuments, RunDocuments.Write> encoder, Consumer<RunEntry> completion) {
+        RunEntry entry = getEntry(runId);
+        RunDocuments.Write write = encoder.apply(entry.documents);
+        entry.documents.storeNewChunks(chunk -> putDocument(runId, chunk));
+        return () -> {
+            putDocument(runId, write);
+            completion.accept(entry);
+        };
     }
 
-    private void putDocument(RunEntry entry, String key, String value) {
-        entry.versionsByKey.put(
+    private void putDocument(String runId, RunDocuments.Write write) {
+        Map<String, Long> versions = getEntry(runId).versionsByKey;
+        String key = KEY_PREFIX + runId + "/" + write.name();
+        versions.put(
                 key,
-                registry.putDocument(epoch, key, entry.versionsByKey.getOrDefault(key, 0L), value)
+                registry.putDocument(epoch, key, versions.getOrDefault(key, 0L), write.value())
                         .version());
     }
 
     private void loadDocument(Document document) {
-        String[] keyParts = document.key().split("/", -1);
+        String[] keyParts = document.key().split("/", 3);
         RunEntry entry = getEntry(keyParts[1]);
         entry.versionsByKey.put(document.key(), document.version());
-        if (keyParts[2].equals(ITEMS_KEY)) {
-            ITEMS_FORMAT.decodeValue(document.value()).items().forEach(entry::indexItem);
-            entry.storedItemCount = entry.items.size();
-        } else if (keyParts[2].equals(RUN_KEY)) {
-            entry.run = RUN_FORMAT.decodeValue(document.value());
-        } else if (entry.run != null) {
-            // A task without its run is a delayed copy of a write, which arrived after the deletion.
-            TaskRecord task = TASK_FORMAT.decodeValue(document.value()).decodeTask(entry.items);
-            entry.tasks.put(task.id().number(), task);
-        }
+        entry.documents.loadDocument(
+                new RunDocuments.Write(keyParts[2], document.value()),
+                run -> entry.run = run,
+                task -> entry.tasks.put(task.id().number(), task));
     }
 
     private RunEntry getEntry(String runId) {
         return entries.computeIfAbsent(runId, _ -> new RunEntry());
-    }
-
-    private static String formatKey(String runId, String kind, int number) {
-        return String.format(Locale.ROOT, "%s%s/%s/%010d", KEY_PREFIX, runId, kind, number);
     }
 }

@@ -67,6 +67,20 @@ public record ScheduledRun(
                         runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, true, cause, outcome);
     }
 
+    public ScheduledRun withItems(List<WorkItem> newItems) {
+        return new ScheduledRun(
+                runId,
+                team,
+                submittedAt,
+                newItems,
+                groupSizes,
+                loadPolicy,
+                stallTimeout,
+                skipsWork,
+                abortCause,
+                outcome);
+    }
+
     ScheduledRun withOutcome(Outcome newOutcome) {
         return new ScheduledRun(
                 runId,
