@@ -2,8 +2,10 @@ package dev.effectcert.supervisor.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.sandbox.image.ImageUnpacker;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -108,6 +110,24 @@ class SandboxImageTest extends SandboxFixture {
                 .get();
 
         assertThat(root.resolve("output")).content().isEqualTo("/app /tmp\n");
+    }
+
+    @Test
+    void shouldDropTheUnsyncedWritesOfAProcessInAnImage() throws Exception {
+        assumeTrue(Files.isWritable(Path.of("/dev/fuse")), "this user cannot open /dev/fuse");
+        createImage("create_layout build/image");
+        openSandbox("{}", List.of("image"), 1);
+        // The first start creates the mount namespace.
+        startCommand("image", "image-shell", "-c", ":").onExit().get();
+        try (VolatileDisks disks = new VolatileDisks(_ -> {})) {
+            Path mountPoint = sandbox.locateDirectory("image", root.resolve("data/process"));
+            disks.ensureMounted(NODE, getNamespace(NODE), mountPoint, root.resolve("backing"));
+            startCommand("image", "image-shell", "-c", "echo text >$DATA/file")
+                    .onExit()
+                    .get();
+
+            assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(5);
+        }
     }
 
     /** The build is outside /tmp, which hides the image's own /tmp in any case. */

@@ -75,6 +75,26 @@ class VolatileDisksTest extends SandboxFixture {
         assertThat(runScript("stat -c %s $DATA/file")).isEqualTo(expectedSize + "\n");
     }
 
+    @Test
+    void shouldKeepOnlyTheSyncedWritesToAMapping() throws Exception {
+        Path program = Files.writeString(createDirectory("build").resolve("Map.java"), """
+                void main() throws IOException {
+                    var file = new RandomAccessFile(System.getenv("DATA") + "/file", "rw");
+                    var mapping = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, 2);
+                    mapping.put("ab".getBytes());
+                    mapping.force().put(1, (byte) 'c');
+                    Runtime.getRuntime().halt(0);
+                }
+                """);
+        mountDisk();
+        assertThat(runScript("%s/bin/java %s; cat $DATA/file".formatted(System.getProperty("java.home"), program)))
+                .isEqualTo("ac");
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).isPresent();
+
+        assertThat(runScript("cat $DATA/file")).isEqualTo("ab");
+    }
+
     /** The kernel passes syncfs and sync to no FUSE server that lacks a block device. */
     @Test
     void knownIssueSyncOfTheWholeFileSystemIsNotSeen() throws Exception {
