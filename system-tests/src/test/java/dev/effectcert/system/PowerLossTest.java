@@ -37,7 +37,8 @@ class PowerLossTest {
         CommandProcess.runCommand(directory, RUN + "reference:unsynced-log", 1);
 
         assertThat(CommandProcess.runCommand(directory, "explain out F1", 0).readStdout())
-                .containsPattern("store lost power, and [1-9][\\d,]* bytes that it had written and not synced");
+                .containsPattern("store lost power, and [1-9][\\d,]* bytes that it had written and not synced")
+                .contains("Likely cause: A loss of power");
         assertThat(directory.resolve("out/report.html")).content().contains("store lost power");
     }
 

@@ -114,6 +114,9 @@ public enum LikelyCause {
     TICK_FIRED_TWICE(
             "A schedule fired one tick twice",
             "Store each tick under a unique key of the schedule and its time, and read the last fired tick from the store after a restart."),
+    UNSYNCED_WRITE(
+            "A loss of power undid a write that the engine had already acted on",
+            "Sync each write before it is confirmed, as with synchronous_commit=on in PostgreSQL or appendfsync always in Redis."),
     CLOCK_COMPARISON(
             "The engine compares the wall clocks of different hosts",
             "Order claims and results by a version or by the store's clock, never by a timestamp that another host took."),

@@ -9,6 +9,7 @@ import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.StoreErrorEvent;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
@@ -69,6 +70,9 @@ final class RepeatDiagnosis {
         }
         if (history.findExperiment().filter(Experiment::hasUpgrade).isPresent()) {
             return LikelyCause.INCOMPATIBLE_RELEASES;
+        }
+        if (history.isBetweenStarts(event -> event.getEvent() instanceof PowerLost loss && loss.droppedBytes() > 0)) {
+            return LikelyCause.UNSYNCED_WRITE;
         }
         return explainByMemberFault()
                 .or(this::explainLateRepeat)

@@ -18,6 +18,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.HostUpgraded;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.StoreErrorEvent.RejectionsEnded;
 import dev.effectcert.evidence.event.StoreErrorEvent.SingleError;
@@ -141,6 +142,9 @@ public final class StepNarrator {
             case HostExited exit when !exit.requested() -> "exited by itself";
             case ServiceExited exit -> "service " + exit.service() + " exited by itself";
             case ClocksShifted shift -> FaultDescriber.describeShift(shift);
+            case PowerLost loss
+            when loss.droppedBytes() > 0 ->
+                (loss.node().namesHost() ? "" : "service " + loss.node().service() + " ") + "lost its unsynced writes";
             case ConnectionsReset _ -> "had a connection reset";
             case SingleError error
             when failedSenders.add(error.sender()) ->

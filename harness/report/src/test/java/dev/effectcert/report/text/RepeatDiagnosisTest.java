@@ -15,10 +15,12 @@ import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
+import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.ActionKind;
@@ -61,6 +63,7 @@ class RepeatDiagnosisTest {
             NON_ATOMIC_TAKEOVER     | true  | CRASH_HOST@GATE@0       | begin0 point0 CRASH0 wait0 begin1 begin2 send1 send2
             STORE_LOST_DATA | false | CRASH_HOST@EFFECT@0 CRASH_SERVICES@PREVIOUS_FAULT@0 | begin0 send0 point0 CRASH0 point0 outage0 wait0 begin1 send1
             RETRY_RERUNS_BODY | false | CRASH_HOST@EFFECT@0 ANSWER_UNAVAILABLE@ATTEMPT@0 | begin0 send0 point0 CRASH0 wait0 point1 refused1 begin1 send1
+            UNSYNCED_WRITE          | true  | CRASH_SERVICES@COMPLETION@0 | begin0 send0 complete0 point0 outage0 power0 begin1 send1
             CLOCK_COMPARISON | false | SKEW_CLOCK_AHEAD@SUBMISSION@0 CRASH_HOST@EFFECT@0 | point0 begin0 send0 point0 CRASH0 wait0 begin1 send1
             STARTUP_RECOVERY        | true  | RESTART_OTHER_HOST@GATE@0 | begin0 point0 CRASH1 exit1 wait0 begin2 send2 send0
             LEASE_EXPIRED_IN_QUEUE  | true  | OCCUPY_WORKERS@SUBMISSION@0 | point0 wait0 begin0 begin1 send0 send1
@@ -115,6 +118,7 @@ class RepeatDiagnosisTest {
             case "held" -> new MessageHeld(sender, "READ", false, false, 0, false, WAIT_NS);
             case "complete" -> new WorkflowCompleted(0, List.of());
             case "exit" -> new HostExited(sender, 137, true);
+            case "power" -> new PowerLost(NodeId.ofMember("store", 0), 100);
             case "outage" -> startFault(Fault.Kind.CRASH, Fault.Role.SERVICES, List.of());
             case "wait" -> {
                 timeNs += WAIT_NS;
