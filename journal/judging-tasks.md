@@ -29,10 +29,10 @@ counts a refutable finding only if each excuse that could have begun before it h
 
 | Evidence | Cuts | Findings that counted | That the whole evidence refutes |
 |---|---|---|---|
-| 1,500 simulated histories, each agent cut at a random record, with gaps | 4,500 | 91 repeated effects, 30 unjustified and 9 undetermined repeats, 1 premature completion | 0 |
+| 1,500 simulated histories, each agent cut at a random record, with gaps | 4,500 | 91 repeated effects, 37 unjustified and 9 undetermined repeats, 1 premature completion | 0 |
 | A real pass of `reference:effectively-once` on two agents, 42 explained repeats | 480 of cells, 120 of the main task | 0. Two cuts listed an undecided repeat | 0 |
 
-It errs toward listing. A repeat is undecided if an idle host sent no later effect, if the engine has long polls, or if the same step ran once more after the cut. The next attempt then has to show the defect again.
+It errs toward listing. A repeat is undecided if an idle host sent no later effect, if a host waited for a request that no control has classified, or if the same step ran once more after the cut. The next attempt then has to show the defect again.
 
 An undetermined repeat with complete records counts too, or losing an agent would be a way to retry it. A stream that the witness cannot supply blocks the run whatever follows, since it could hold an acknowledged duplicate.
 
@@ -46,6 +46,10 @@ So only a proven pause, in which the process recorded nothing for a whole lease,
 A stopped or disturbed cell is discarded only once other cells have repeated all its experiments. Otherwise its findings remain, and say why the run does not pass.
 
 ## Judging as tasks arrive
+
+**Wrong guess.** The main task was taken to be independent of the cells, and every test passed, since the scripted histories had both in one set of streams. But its judge had read three things from the cells' records:
+which requests are prompt or long polls, how late an outbox resends, and whether all cells gave a step the same `executionId`. Without the last, an engine with derived ids would have passed. The first two are now `CellTraits`.
+A main task is judged with those that are known when it seals, and again at the end if they have changed. The third is checked when the tasks are merged.
 
 A main task fills the rows that need no cell, and keeps its checkers. The recovery rows wait for the scenarios' tallies. Cells are judged without the lock that serializes large judgments, since many seal at once and each uses one core.
 The judgments are kept in memory only: a successor exports and judges again, which `verify` must be able to do anyway.

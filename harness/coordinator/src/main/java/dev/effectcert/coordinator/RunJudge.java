@@ -13,6 +13,7 @@ import dev.effectcert.verdict.ItemResult;
 import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.task.JudgedTask;
+import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.witness.WitnessClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +24,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +105,9 @@ public final class RunJudge implements AutoCloseable {
         List<WorkResult> results = fencedTask.attempts().stream()
                 .map(attempt -> convertResult(judged.evaluateItem(attempt.item().id()), attempt.report()))
                 .toList();
+        if (!evidence.getRun().hasMainDeployment()) {
+            getExporter(fencedTask).setCellTraits(judged.getCellTraits());
+        }
         judged.findViolation().ifPresent(this::noteViolation);
         if (judged.hasEngineFailed()) {
             isHopeless = true;
@@ -134,8 +137,8 @@ public final class RunJudge implements AutoCloseable {
     public Verdict judgeRun(Bundle evidence) {
         return Judge.combineTasks(
                 new HeapLimitedEvidence(evidence),
-                task -> Objects.requireNonNullElseGet(
-                        judgmentsByTaskRunId.remove(task.getRun().runId()), () -> Judge.judgeTask(task)));
+                task -> Optional.ofNullable(
+                        judgmentsByTaskRunId.remove(task.getRun().runId())));
     }
 
     /** Starts a prefetch of the working {@code tasks} if one is due, and returns the first violation so far. Does not block. */
@@ -176,11 +179,19 @@ public final class RunJudge implements AutoCloseable {
                         writer.createTaskWriter(
                                 number,
                                 task.members().size(),
-                                task.attempts().getFirst().item().needsMachines())));
+                                task.attempts().getFirst().item().needsMachines()),
+                        this::mergeCellTraits));
         if (!hasProvisionalJudge) {
             exporter.disableProvisionalJudge();
         }
         return exporter;
+    }
+
+    private CellTraits mergeCellTraits() {
+        return exporters.values().stream()
+                .filter(exporter -> !exporter.getRun().hasMainDeployment())
+                .map(TaskExporter::getCellTraits)
+                .reduce(CellTraits.NONE, CellTraits::mergeTraits);
     }
 
     private void prefetchTasks(List<TaskRecord> tasks) {
@@ -205,8 +216,9 @@ public final class RunJudge implements AutoCloseable {
     }
 
     /** Returns null if the judgment times out or fills the heap. */
-    private static @Nullable JudgedTask runJudgment(Bundle task) throws InterruptedException {
-        Supplier<JudgedTask> judgment = () -> Judge.judgeTask(new HeapLimitedEvidence(task));
+    private @Nullable JudgedTask runJudgment(Bundle task) throws InterruptedException {
+        Supplier<JudgedTask> judgment = () -> Judge.judgeTask(
+                new HeapLimitedEvidence(task), task.getRun().hasMainDeployment() ? mergeCellTraits() : CellTraits.NONE);
         try {
             // A cell is small and uses about one core, and many seal at once.
             return task.getRun().hasMainDeployment()

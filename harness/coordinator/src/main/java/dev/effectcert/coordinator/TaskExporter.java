@@ -10,6 +10,7 @@ import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.provisional.ProvisionalJudge;
+import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.witness.WitnessClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,18 +39,31 @@ final class TaskExporter {
 
     private final WitnessClient witness;
     private final BundleWriter writer;
-    private volatile @Nullable ProvisionalJudge provisionalJudge = new ProvisionalJudge();
+    private volatile @Nullable ProvisionalJudge provisionalJudge;
+    private volatile CellTraits releasedTraits = CellTraits.NONE;
     private int drainingPrefetchCount;
     private boolean isFenced;
     private @Nullable Bundle completeExport;
 
-    TaskExporter(WitnessClient witness, BundleWriter writer) {
+    TaskExporter(WitnessClient witness, BundleWriter writer, Supplier<CellTraits> traitsOfRun) {
         this.witness = witness;
         this.writer = writer;
+        provisionalJudge = new ProvisionalJudge(traitsOfRun);
     }
 
     RunDescription getRun() {
         return writer.getRun();
+    }
+
+    /** Returns what the task's cell is known to show. */
+    CellTraits getCellTraits() {
+        ProvisionalJudge judge = provisionalJudge;
+        return judge == null ? releasedTraits : judge.getCellTraits();
+    }
+
+    /** Replaces what the prefetches showed, once the task has been judged. */
+    void setCellTraits(CellTraits traits) {
+        releasedTraits = traits;
     }
 
     void disableProvisionalJudge() {
@@ -58,6 +73,7 @@ final class TaskExporter {
     /** Blocks. A further call completes an export that the witness could not supply in full. */
     synchronized Bundle exportSealed(List<StreamSeal> seals, Duration timeout) throws IOException {
         isFenced = true;
+        releasedTraits = getCellTraits();
         // The judge needs its heap.
         disableProvisionalJudge();
         Bundle export = completeExport != null ? completeExport : witness.exportSealed(writer, seals, timeout);

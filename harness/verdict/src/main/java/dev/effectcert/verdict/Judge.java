@@ -5,9 +5,10 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.task.JudgedTask;
 import dev.effectcert.verdict.task.TaskMerger;
+import dev.effectcert.verdict.timeline.CellTraits;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -36,28 +37,49 @@ public final class Judge {
     }
 
     static Verdict judgeEvidence(EvidenceSource source, FindingListener listener, int batchRecordLimit) {
-        return combineTasks(source, task -> new JudgedTask(task, listener, batchRecordLimit), listener);
+        return combineTasks(source, _ -> Optional.empty(), listener, batchRecordLimit);
     }
 
-    /** Judges one of a run's {@link EvidenceSource#listTasks tasks}. */
-    public static JudgedTask judgeTask(EvidenceSource task) {
-        return new JudgedTask(task, (_, _) -> {}, BATCH_RECORD_LIMIT);
+    /** Judges one of a run's {@link EvidenceSource#listTasks tasks}. A main task uses {@code cellTraits}, as far as they are known. */
+    public static JudgedTask judgeTask(EvidenceSource task, CellTraits cellTraits) {
+        return new JudgedTask(task, cellTraits, (_, _) -> {}, BATCH_RECORD_LIMIT);
     }
 
-    /** Returns the same verdict as {@link #judgeEvidence}, if {@code judgments} gives a result of {@link #judgeTask} for each task. */
-    public static Verdict combineTasks(EvidenceSource source, Function<EvidenceSource, JudgedTask> judgments) {
-        return combineTasks(source, judgments, (_, _) -> {});
+    /**
+     * Returns the same verdict as {@link #judgeEvidence}, and reuses the results of {@link #judgeTask} that {@code earlierJudgments}
+     * has. A main task is judged again if the cells have since shown more.
+     */
+    public static Verdict combineTasks(
+            EvidenceSource source, Function<EvidenceSource, Optional<JudgedTask>> earlierJudgments) {
+        return combineTasks(source, earlierJudgments, (_, _) -> {}, BATCH_RECORD_LIMIT);
     }
 
     private static Verdict combineTasks(
-            EvidenceSource source, Function<EvidenceSource, JudgedTask> judgments, FindingListener listener) {
+            EvidenceSource source,
+            Function<EvidenceSource, Optional<JudgedTask>> earlierJudgments,
+            FindingListener listener,
+            int batchRecordLimit) {
         List<? extends EvidenceSource> tasks = source.listTasks();
         JudgedTask[] judged = new JudgedTask[tasks.size()];
         IntPredicate isMain = index -> tasks.get(index).getRun().hasMainDeployment();
-        IntConsumer judge = index -> judged[index] = judgments.apply(tasks.get(index));
+        IntStream.range(0, judged.length)
+                .parallel()
+                .filter(isMain.negate())
+                .forEach(index -> judged[index] = earlierJudgments
+                        .apply(tasks.get(index))
+                        .orElseGet(
+                                () -> new JudgedTask(tasks.get(index), CellTraits.NONE, listener, batchRecordLimit)));
+        CellTraits traits = IntStream.range(0, judged.length)
+                .filter(isMain.negate())
+                .mapToObj(index -> judged[index].getCellTraits())
+                .reduce(CellTraits.NONE, CellTraits::mergeTraits);
         // A main deployment uses every core by itself, and calls the listener.
-        IntStream.range(0, judged.length).filter(isMain).forEach(judge);
-        IntStream.range(0, judged.length).parallel().filter(isMain.negate()).forEach(judge);
+        IntStream.range(0, judged.length)
+                .filter(isMain)
+                .forEach(index -> judged[index] = earlierJudgments
+                        .apply(tasks.get(index))
+                        .filter(earlier -> earlier.getCellTraits().isEquivalent(traits))
+                        .orElseGet(() -> new JudgedTask(tasks.get(index), traits, listener, batchRecordLimit)));
         return TaskMerger.mergeTasks(source, List.of(judged), listener);
     }
 }

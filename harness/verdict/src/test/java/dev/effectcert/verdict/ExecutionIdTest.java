@@ -9,12 +9,12 @@ import static dev.effectcert.verdict.Reason.EXECUTION_ID_REUSED;
 import static dev.effectcert.verdict.Requirement.STABLE_IDENTITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -108,16 +108,13 @@ class ExecutionIdTest {
     @ParameterizedTest
     @CsvSource({"derived, true", "fresh, false"})
     void shouldBlockIdsThatAreEqualInEveryCell(String thirdId, boolean isBlocked) {
-        History history = History.create();
-        PassingRun run = new PassingRun(history);
-        history.addEvents(
-                0,
-                0,
-                new InCell(0, run.createAttempt(0, History.A, "derived")),
-                new InCell(1, run.createAttempt(0, History.B, "derived")),
-                new InCell(2, run.createAttempt(0, History.B, thirdId)));
+        TaskScript run = new TaskScript(Guarantee.EXACTLY_ONCE);
+        run.addMain();
+        run.addCell().submitWorkflow().sendEffect(History.A, "derived").completeWorkflow();
+        run.addCell().submitWorkflow().sendEffect(History.B, "derived").completeWorkflow();
+        run.addCell().submitWorkflow().sendEffect(History.B, thirdId).completeWorkflow();
 
-        assertThat(history.judgeReasons().containsValue(Reason.EXECUTION_ID_REUSED))
-                .isEqualTo(isBlocked);
+        assertThat(run.judgeRun().getResult(STABLE_IDENTITY).reason())
+                .isEqualTo(isBlocked ? EXECUTION_ID_REUSED : Reason.SATISFIED);
     }
 }

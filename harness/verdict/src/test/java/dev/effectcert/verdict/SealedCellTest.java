@@ -23,6 +23,7 @@ import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.task.JudgedTask;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,8 +45,8 @@ class SealedCellTest {
         startSingle(run.addPassingCell().addCell()).sendEffect(B, "second").endExperiment();
         List<JudgedTask> judged = List.of(run.judgeTask(0), run.judgeTask(1), run.judgeTask(2));
 
-        Verdict verdict =
-                Judge.combineTasks(run, task -> judged.get(task.getRun().findTaskNumber()));
+        Verdict verdict = Judge.combineTasks(
+                run, task -> Optional.of(judged.get(task.getRun().findTaskNumber())));
 
         assertThat(verdict).isEqualTo(run.judgeRun()).isEqualTo(Verdict.decodeJson(verdict.encodeJson()));
         assertThat(verdict.outcome()).isEqualTo(Outcome.FAIL);

@@ -10,6 +10,7 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.task.JudgedTask;
+import dev.effectcert.verdict.timeline.CellTraits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +64,7 @@ final class TaskScript implements EvidenceSource {
     }
 
     JudgedTask judgeTask(int number) {
-        return Judge.judgeTask(listTasks().get(number));
+        return Judge.judgeTask(listTasks().get(number), CellTraits.NONE);
     }
 
     ItemResult evaluateSingle(int task) {

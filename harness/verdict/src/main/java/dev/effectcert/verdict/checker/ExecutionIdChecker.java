@@ -1,7 +1,6 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.RecordId;
-import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
@@ -37,43 +36,6 @@ final class ExecutionIdChecker implements Checker {
                 .or(() -> findLogicalIdUse(step))
                 .or(() -> findOtherStep(step))
                 .ifPresent(findings);
-    }
-
-    /**
-     * Cells reuse workflow ids, so they run the same step independently even if the engine never repeats one. Equal ids
-     * in all of those runs, whichever host made them, are a function of the step.
-     */
-    @Override
-    public void checkRun(Consumer<Finding> findings) {
-        Map<String, Recorded<InCell>> firstAttempts = new HashMap<>();
-        Optional<Finding> finding = Optional.empty();
-        for (Recorded<InCell> envelope : history.log().listEvents(InCell.class)) {
-            if (!(envelope.event().event() instanceof Attempt attempt)
-                    || !attempt.sender().isEngineHost()) {
-                continue;
-            }
-            Recorded<InCell> first = firstAttempts.computeIfAbsent(attempt.logicalId(), _ -> envelope);
-            Attempt firstAttempt = (Attempt) first.event().event();
-            if (!firstAttempt.executionId().equals(attempt.executionId())
-                    || !firstAttempt.deliveryId().equals(attempt.deliveryId())) {
-                return;
-            }
-            if (finding.isEmpty()
-                    && first.event().cell() != envelope.event().cell()
-                    && firstAttempt.sender().host() != attempt.sender().host()) {
-                finding = Optional.of(new Finding(
-                        Reason.EXECUTION_ID_REUSED,
-                        null,
-                        "Cells %s and %s ran the logicalId %s under the same executionId %s, and no logicalId had two, so the id is derived from the step."
-                                .formatted(
-                                        first.event().cell(),
-                                        envelope.event().cell(),
-                                        Messages.quoteId(attempt.logicalId()),
-                                        Messages.quoteId(attempt.executionId())),
-                        List.of(first.id(), envelope.id())));
-            }
-        }
-        finding.ifPresent(findings);
     }
 
     /** Attempts cannot show this, because any host may resend a stored delivery. */

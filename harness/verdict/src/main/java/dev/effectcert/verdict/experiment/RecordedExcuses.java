@@ -9,11 +9,13 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.verdict.timeline.AgentActivity;
+import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tells whether every excuse that a repeat in a cell of a lost task can have is on record. Most are recorded only when they end. */
 final class RecordedExcuses {
@@ -114,9 +117,14 @@ final class RecordedExcuses {
 
     /** A long poll can grant a step to a paused host, and it may take the quiet window to show that a wait is one. */
     private boolean mayHaveLongPoll(Set<Sender> executors, TimeRange period) {
+        CellTraits traits = CellTraits.fromProfiles(records.stream()
+                .flatMap(record ->
+                        record.event() instanceof RequestsProfiled profile ? Stream.of(profile) : Stream.empty())
+                .toList());
         return cell.getRecords().stream()
                 .anyMatch(record -> record.event() instanceof ServiceDelayed delay
                         && executors.contains(delay.sender())
+                        && !traits.isClassified(delay.request())
                         && period.overlapsRange(new TimeRange(record.timeNs() - delay.durationNs(), record.timeNs())));
     }
 }

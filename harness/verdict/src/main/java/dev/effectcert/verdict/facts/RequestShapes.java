@@ -1,8 +1,6 @@
 package dev.effectcert.verdict.facts;
 
 import dev.effectcert.evidence.Phase;
-import dev.effectcert.evidence.event.CellEvent.InCell;
-import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
@@ -17,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** What the fault-free parts of a run show of each request shape: its held control steps and its quiet window. */
 final class RequestShapes {
@@ -27,28 +24,9 @@ final class RequestShapes {
     private final Set<String> waitingShapes = new HashSet<>();
 
     RequestShapes(Plan plan, RunLog log) {
-        Set<String> shapesThatWaitedOnce = new HashSet<>();
-        for (RequestsProfiled profile : listProfiles(log)) {
-            promptShapes.addAll(profile.promptShapes());
-            for (String shape : profile.waitingShapes()) {
-                // One wait can be a slow store.
-                if (!shapesThatWaitedOnce.add(shape)) {
-                    waitingShapes.add(shape);
-                }
-            }
-        }
+        promptShapes.addAll(log.getCellTraits().promptShapes());
+        waitingShapes.addAll(log.getCellTraits().listWaitingShapes());
         addIdleLongPolls(plan.getQuietWindow().toNanos(), log);
-    }
-
-    /** The main deployment holds no control step, and its hosts send the same requests as those of the cells. */
-    private static List<RequestsProfiled> listProfiles(RunLog log) {
-        return Stream.concat(
-                        log.listEvents(RequestsProfiled.class).stream().map(Recorded::event),
-                        log.listEvents(InCell.class).stream()
-                                .map(envelope -> envelope.event().event()))
-                .filter(RequestsProfiled.class::isInstance)
-                .map(RequestsProfiled.class::cast)
-                .toList();
     }
 
     /** Returns whether a healthy service answers {@code shape} at once. Only a framed shape can be prompt. */

@@ -14,6 +14,7 @@ import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFacts;
 import dev.effectcert.verdict.facts.StoreErrorFacts;
+import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Incarnations;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -38,15 +39,19 @@ public record RunHistory(
         ConnectionFacts connectionFacts,
         CallFacts callFacts) {
 
-    /** Reads all streams in parallel. */
     public static RunHistory scanEvidence(EvidenceSource source, Plan plan) {
+        return scanEvidence(source, plan, CellTraits.NONE);
+    }
+
+    /** Reads all streams in parallel. {@code cellTraits} are those of the run's other tasks. */
+    public static RunHistory scanEvidence(EvidenceSource source, Plan plan, CellTraits cellTraits) {
         RunDescription run = source.getRun();
         StepTable steps = new StepTable(plan);
         StepSample sample = new StepSample(plan, run.seed());
         ClaimBounds claimBounds = new ClaimBounds(plan);
         StreamSummary streams = StreamSummary.scanStreams(source, steps, sample, claimBounds);
         steps.indexSteps();
-        RunLog log = new RunLog(streams.getRunRecords());
+        RunLog log = new RunLog(streams.getRunRecords(), cellTraits);
         Clocks clocks = new Clocks(log.listEvents(ClockMarker.class));
         ProcessFacts processFacts = new ProcessFacts(
                 plan,

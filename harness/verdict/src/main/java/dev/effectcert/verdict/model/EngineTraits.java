@@ -1,22 +1,13 @@
 package dev.effectcert.verdict.model;
 
-import dev.effectcert.evidence.event.CellEvent.InCell;
-import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
-import dev.effectcert.evidence.event.HostEvent.HostReady;
-import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
-import dev.effectcert.verdict.timeline.Recorded;
-import dev.effectcert.verdict.timeline.RunLog;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.LongStream;
 
 /**
  * What the run's controls and gates show of how the engine works.
@@ -46,7 +37,7 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
                                         <= execution.start().timeNs()));
             }
         }
-        OptionalLong outboxDelayNs = measureOutboxDelayNs(history.log());
+        OptionalLong outboxDelayNs = history.log().getCellTraits().outboxDelayNs();
         return new EngineTraits(
                 outboxDelayNs.isPresent()
                         || steps.stream()
@@ -57,30 +48,6 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
                 Math.min(
                         outboxDelayNs.orElse(0),
                         history.run().manifest().timings().redeliveryHorizon().toNanos()));
-    }
-
-    /** Only cells crash a host that is certain to await an ack, so the main deployment relies on them. */
-    private static OptionalLong measureOutboxDelayNs(RunLog log) {
-        record CellExecution(int cell, int step, String executionId) {}
-        record CellSender(int cell, Sender sender) {}
-        Map<CellExecution, Sender> lastSenders = new HashMap<>();
-        Map<CellSender, Long> readyTimesNs = new HashMap<>();
-        LongStream.Builder delaysNs = LongStream.builder();
-        for (Recorded<InCell> envelope : log.listEvents(InCell.class)) {
-            if (envelope.event() instanceof InCell(int cell, HostReady ready)) {
-                readyTimesNs.put(new CellSender(cell, ready.sender()), envelope.timeNs());
-            } else if (envelope.event() instanceof InCell(int cell, Attempt attempt)) {
-                Sender sender = attempt.sender();
-                CellExecution execution = new CellExecution(cell, attempt.step(), attempt.executionId());
-                Sender last = lastSenders.computeIfAbsent(execution, _ -> sender);
-                if (last.host() == sender.host() && !last.equals(sender)) {
-                    lastSenders.put(execution, sender);
-                    delaysNs.add(envelope.timeNs()
-                            - readyTimesNs.getOrDefault(new CellSender(cell, sender), envelope.timeNs()));
-                }
-            }
-        }
-        return delaysNs.build().max();
     }
 
     private static boolean isSentAfterRestart(Execution execution) {

@@ -11,6 +11,7 @@ import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.checker.ViolationFinder;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.result.ResultTable;
+import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -48,8 +49,8 @@ final class DeploymentWatcher {
     }
 
     /** {@code hasPredecessors} tells whether {@code source} has every record that an agent made before a given one. */
-    Optional<Finding> findViolation(EvidenceSource source, Predicate<RecordId> hasPredecessors) {
-        RunHistory history = RunHistory.scanEvidence(source, source.getPlan());
+    Optional<Finding> findViolation(EvidenceSource source, CellTraits cellTraits, Predicate<RecordId> hasPredecessors) {
+        RunHistory history = RunHistory.scanEvidence(source, source.getPlan(), cellTraits);
         List<Finding> violations = ViolationFinder.listViolations(source, history);
         if (violations.isEmpty()) {
             hasUnjudgedRepeat = false;

@@ -8,6 +8,8 @@ import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.timeline.CellTraits;
+import dev.effectcert.verdict.timeline.Recorded;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +33,26 @@ public final class ProvisionalJudge {
 
     /** {@code records} are those that concern every cell of the agent. */
     private record WatchedAgent(BitSet sequences, List<EvidenceRecord> records) {}
+
+    private final Supplier<CellTraits> traitsOfOtherTasks;
+
+    public ProvisionalJudge() {
+        this(() -> CellTraits.NONE);
+    }
+
+    /** Only the judgment of a main deployment calls {@code traitsOfOtherTasks}. */
+    public ProvisionalJudge(Supplier<CellTraits> traitsOfOtherTasks) {
+        this.traitsOfOtherTasks = traitsOfOtherTasks;
+    }
+
+    /** Returns what the cells have shown so far. */
+    public synchronized CellTraits getCellTraits() {
+        return CellTraits.fromEnvelopes(Recorded.selectEvents(
+                Recorded.sortDistinct(cells.values().stream()
+                        .flatMap(cell -> cell.envelopes().stream())
+                        .toList()),
+                InCell.class));
+    }
 
     /** Takes records in any order, and ignores one that it has seen. */
     public synchronized void addRecord(EvidenceRecord record) {
@@ -60,7 +83,7 @@ public final class ProvisionalJudge {
                 .flatMap(cell -> findViolation(evidence, cell).stream())
                 .findFirst()
                 .or(() -> mainDeployment.isJudgmentDue()
-                        ? mainDeployment.findViolation(evidence, this::hasPredecessors)
+                        ? mainDeployment.findViolation(evidence, traitsOfOtherTasks.get(), this::hasPredecessors)
                         : Optional.empty());
     }
 
@@ -74,7 +97,7 @@ public final class ProvisionalJudge {
                 .filter(view -> view.getRecords().size() == records.size())
                 .findFirst()
                 .flatMap(view -> cell.watcher()
-                        .findViolation(view, this::hasPredecessors)
+                        .findViolation(view, CellTraits.NONE, this::hasPredecessors)
                         .map(finding -> finding.withCell(view.getCell(), null)));
     }
 

@@ -26,6 +26,7 @@ import dev.effectcert.verdict.result.FindingCollector;
 import dev.effectcert.verdict.result.LabStallCounter;
 import dev.effectcert.verdict.result.ResultTable;
 import dev.effectcert.verdict.result.Retention;
+import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,6 +60,7 @@ public final class JudgedTask {
     private final ResultTable results;
     private final @Nullable MainDeployment main;
     private final State state;
+    private final CellTraits cellTraits;
     private final boolean hasEngineFailed;
     private final Coverage.Controls controls;
     private final Verdict.LabStalls labStalls;
@@ -66,10 +68,18 @@ public final class JudgedTask {
     private final Map<String, ItemResult> cellItems = new HashMap<>();
     private List<JudgedCell> cells = List.of();
 
-    /** Reads {@code task} in batches of about {@code batchRecordLimit} records. {@code listener} gets the findings of a main deployment. */
-    public JudgedTask(EvidenceSource task, FindingListener listener, int batchRecordLimit) {
+    /**
+     * Reads {@code task} in batches of about {@code batchRecordLimit} records.
+     *
+     * @param traitsOfCells those of the run's cells, which only a main task uses
+     * @param listener gets the findings of a main deployment
+     */
+    public JudgedTask(EvidenceSource task, CellTraits traitsOfCells, FindingListener listener, int batchRecordLimit) {
         boolean hasMain = task.getRun().hasMainDeployment();
-        RunHistory history = RunHistory.scanEvidence(task, hasMain ? task.getPlan() : createEmptyPlan(task.getPlan()));
+        RunHistory history = hasMain
+                ? RunHistory.scanEvidence(task, task.getPlan(), traitsOfCells)
+                : RunHistory.scanEvidence(task, createEmptyPlan(task.getPlan()));
+        cellTraits = history.log().getCellTraits();
         results = new ResultTable(history, hasMain ? listener : (_, _) -> {});
         CheckerSuite suite = new CheckerSuite(history, results);
         MainStepFindings steps = new MainStepFindings(task, history);
@@ -138,6 +148,11 @@ public final class JudgedTask {
         return cells.stream().anyMatch(CellItems::hasFailedToStart)
                 ? ItemResult.PROCESS_FAILED
                 : cellItems.getOrDefault(id, ItemResult.INCONCLUSIVE);
+    }
+
+    /** Returns what the cell of this task shows, or what a main task was judged with. */
+    public CellTraits getCellTraits() {
+        return cellTraits;
     }
 
     /** Returns whether the engine did not start or exceeded a limit, so that the run cannot pass. */

@@ -153,6 +153,9 @@ final class MainStepFindings implements CheckerSuite.StepListener {
                 repeatNs);
         return history.log().listEvents(ServiceDelayed.class, agent).stream()
                 .anyMatch(delay -> executors.contains(delay.event().sender())
+                        && !history.log()
+                                .getCellTraits()
+                                .isClassified(delay.event().request())
                         && period.overlapsRange(
                                 new TimeRange(delay.timeNs() - delay.event().durationNs(), delay.timeNs())));
     }

@@ -16,6 +16,7 @@ import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.checker.CheckerSuite;
+import dev.effectcert.verdict.experiment.DerivedIdChecker;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.JudgedCell;
 import dev.effectcert.verdict.experiment.JudgedCells;
@@ -148,8 +149,12 @@ public final class TaskMerger {
         Map<Integer, JudgedTask> tasksByCell = new HashMap<>();
         tasks.forEach(task ->
                 task.getCells().forEach(cell -> tasksByCell.put(cell.getCell().getCell(), task)));
-        cells = ExperimentJudge.combineCells(
-                source, tasks.stream().flatMap(task -> task.getCells().stream()).toList());
+        List<JudgedCell> allCells =
+                tasks.stream().flatMap(task -> task.getCells().stream()).toList();
+        DerivedIdChecker.checkCells(allCells.stream().map(JudgedCell::getCell).toList())
+                .flatMap(finding -> results.resolveFinding(Requirement.STABLE_IDENTITY, finding))
+                .ifPresent(finding -> results.addResolvedFinding(Requirement.STABLE_IDENTITY, finding));
+        cells = ExperimentJudge.combineCells(source, allCells);
         for (RowFinding row : cells.findings()) {
             JudgedTask task = tasksByCell.get(row.finding().cell());
             if (task != null) {

@@ -1,10 +1,12 @@
 package dev.effectcert.verdict.timeline;
 
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
@@ -27,7 +29,13 @@ public final class RunLog {
     private final Int2ObjectMap<Recorded<WorkflowSubmitted>> submissions = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Recorded<WorkflowCompleted>> completions = new Int2ObjectOpenHashMap<>();
 
+    private final CellTraits cellTraits;
+
     public RunLog(List<EvidenceRecord> unsortedRecords) {
+        this(unsortedRecords, CellTraits.NONE);
+    }
+
+    public RunLog(List<EvidenceRecord> unsortedRecords, CellTraits traitsOfOtherTasks) {
         records = Recorded.sortDistinct(unsortedRecords);
         for (EvidenceRecord record : records) {
             recordsByType
@@ -39,10 +47,20 @@ public final class RunLog {
                         .add(record);
             }
         }
+        cellTraits = traitsOfOtherTasks
+                .mergeTraits(CellTraits.fromEnvelopes(listEvents(InCell.class)))
+                .mergeTraits(CellTraits.fromProfiles(listEvents(RequestsProfiled.class).stream()
+                        .map(Recorded::event)
+                        .toList()));
         listEvents(WorkflowSubmitted.class)
                 .forEach(record -> submissions.putIfAbsent(record.event().workflow(), record));
         listEvents(WorkflowCompleted.class)
                 .forEach(record -> completions.putIfAbsent(record.event().workflow(), record));
+    }
+
+    /** Returns what these records and the other tasks show. */
+    public CellTraits getCellTraits() {
+        return cellTraits;
     }
 
     public List<EvidenceRecord> getRecords() {
