@@ -72,7 +72,8 @@ final class Exclusions {
             exclusions.add("The experiments that %s would have given."
                     .formatted(Formats.formatQuantity(experiments.failedTraces(), "failed trace")));
         }
-        if (experiments != null && experiments.droppedAgents() instanceof Integer agentCount && agentCount > 0) {
+        Integer agentCount = experiments == null ? null : experiments.droppedAgents();
+        if (agentCount != null && agentCount > 0) {
             exclusions.add("Late attempts in the cells of %s, whose experiments ran again elsewhere."
                     .formatted(Formats.formatQuantity(agentCount, "lost agent")));
         }

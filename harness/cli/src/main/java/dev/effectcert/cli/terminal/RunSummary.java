@@ -119,7 +119,8 @@ public final class RunSummary {
             text.append(VerdictText.describeExperiments(verdict.coverage().experiments()))
                     .append('\n');
         }
-        if (verdict.coverage().tasks() instanceof Coverage.Tasks tasks && tasks.discarded() > 0) {
+        Coverage.Tasks tasks = verdict.coverage().tasks();
+        if (tasks != null && tasks.discarded() > 0) {
             text.append("%s of %s tasks gave no coverage, because they were lost, disturbed or stopped\n"
                     .formatted(tasks.discarded(), tasks.total()));
         }

@@ -77,7 +77,8 @@ public record FindingHistory(
             EvidenceSource task, List<Finding> findings, Map<Finding, StepHistory> histories) {
         Map<Finding, Integer> steps = new HashMap<>();
         for (Finding finding : findings) {
-            if (finding.step() instanceof Integer step
+            Integer step = finding.step();
+            if (step != null
                     && finding.cell() == null
                     && Objects.equals(finding.task(), task.getRun().findTaskNumber())
                     && task.getRun().hasMainDeployment()
