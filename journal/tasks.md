@@ -71,6 +71,8 @@ Now main work starts in the order of submission wherever its hosts fit, and only
 | Over 100,000 steps, in a lab | The running items on its machines | Those machines begin no item of any run |
 | Any other | Nothing, since one item of DBOS can take 70 s | Those machines begin no item of this run |
 
+An agent whose last call failed, or that has been silent for 2 s, gets nothing new. Before that rule, the survivor of a two-member task failed first, on its broken tunnel, and the next attempt went to the dead member.
+
 Cells start once the controls have passed, so an engine that cannot start fails once and not in every cell.
 
 ## The simulation

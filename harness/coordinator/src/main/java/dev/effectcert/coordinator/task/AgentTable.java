@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class AgentTable {
     private static final int MAX_BACKOFF_SHIFT = 6;
 
-    /** An agent that can take tasks, except those of {@code excludedRunIds}. */
-    record Machine(TaskMember member, AgentCapacity capacity, Set<String> excludedRunIds) {}
+    // An agent that has been silent for longer may be lost, and a task on it would wait for its lease to end.
+    private static final long MAX_REPLY_AGE_NS = Duration.ofSeconds(2).toNanos();
+
+    /** An agent that takes tasks while it {@code isResponding}, except those of {@code excludedRunIds}. */
+    record Machine(TaskMember member, AgentCapacity capacity, boolean isResponding, Set<String> excludedRunIds) {}
 
     private record Backoff(int failureCount, long endNs) {}
 
@@ -31,6 +34,7 @@ final class AgentTable {
         SyncReply reply;
 
         long lastContactNs;
+        boolean hasFailedCall;
         final Map<String, Backoff> backoffsByRun = new HashMap<>();
 
         AgentEntry(long nowNs) {
@@ -64,7 +68,15 @@ final class AgentTable {
         }
         entry.reply = reply;
         entry.lastContactNs = nowNs;
+        entry.hasFailedCall = false;
         return true;
+    }
+
+    void recordFailedCall(String agent) {
+        AgentEntry entry = entries.get(agent);
+        if (entry != null) {
+            entry.hasFailedCall = true;
+        }
     }
 
     void retainAgents(Set<String> agents) {
@@ -133,7 +145,11 @@ final class AgentTable {
                 excludedRunIds.removeIf(runId -> nowNs
                         >= Objects.requireNonNull(entry.backoffsByRun.get(runId))
                                 .endNs());
-                machines.add(new Machine(new TaskMember(agent, reply.incarnation()), reply.capacity(), excludedRunIds));
+                machines.add(new Machine(
+                        new TaskMember(agent, reply.incarnation()),
+                        reply.capacity(),
+                        !entry.hasFailedCall && nowNs - entry.lastContactNs <= MAX_REPLY_AGE_NS,
+                        excludedRunIds));
             }
         });
         machines.stream().findFirst().stream()

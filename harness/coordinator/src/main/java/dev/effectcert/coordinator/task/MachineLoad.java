@@ -39,7 +39,9 @@ final class MachineLoad {
             case PAUSES_OWN_CELLS -> loading.runId().equals(run.runId());
             case EXCLUSIVE -> true;
         });
-        return isPaused || !acceptsRun(run) ? 0 : Math.max(0, machine.capacity().slotCount() - workingCellCount);
+        return isPaused || !machine.isResponding() || !acceptsRun(run)
+                ? 0
+                : Math.max(0, machine.capacity().slotCount() - workingCellCount);
     }
 
     boolean hasRoomForCell() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -208,7 +209,13 @@ public final class TaskLoop {
         for (String agent : isIdleStep ? List.<String>of() : agents.listAgents()) {
             SyncRequest request = new SyncRequest(epoch, sequence, ordersByAgent.getOrDefault(agent, List.of()));
             calls.add(() -> {
-                var _ = ports.syncAgent(agent, request).thenAccept(reply -> acceptReply(agent, reply));
+                var _ = ports.syncAgent(agent, request).whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        acceptReply(agent, reply);
+                    } else if (!(failure instanceof CancellationException)) {
+                        agents.recordFailedCall(agent);
+                    }
+                });
             });
         }
         return calls;

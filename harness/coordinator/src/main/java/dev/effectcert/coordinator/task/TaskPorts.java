@@ -22,6 +22,7 @@ public interface TaskPorts {
     /** Writes each record under the loop's epoch, in any order. After a failure, any of them may have been stored. */
     CompletableFuture<?> storeRecords(Records records);
 
+    /** Is cancelled if the request is not sent, because an earlier one is in progress. */
     CompletableFuture<SyncReply> syncAgent(String agent, SyncRequest request);
 
     /** Makes the witness refuse further records of {@code task}, and returns the seals of all its streams. Idempotent. */

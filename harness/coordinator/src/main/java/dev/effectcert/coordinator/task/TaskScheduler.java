@@ -165,7 +165,7 @@ final class TaskScheduler {
                         run.groupSizes(),
                         minCount,
                         machines.stream()
-                                .filter(MachineLoad::hasRoomForMainTask)
+                                .filter(load -> load.machine.isResponding() && load.hasRoomForMainTask())
                                 .toList(),
                         MachineLoad::countFreeHosts);
                 if (selected.isPresent()) {

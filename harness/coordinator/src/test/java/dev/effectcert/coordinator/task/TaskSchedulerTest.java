@@ -26,6 +26,7 @@ class TaskSchedulerTest {
     private final TaskTable table = new TaskTable(new TaskPorts.Records(List.of(), List.of()));
     private AgentCapacity capacity = new AgentCapacity(4, 4, 8, 2);
     private int finishedPhaseCount;
+    private boolean isResponding = true;
 
     @Test
     void shouldStartCellsOnlyAfterTheControlsOfTheMainWork() {
@@ -89,6 +90,21 @@ class TaskSchedulerTest {
                 .hasSize(2);
     }
 
+    @Test
+    void shouldGiveNothingToASilentAgentAndKeepItsIdleCells() {
+        addRun("cells", "red", ScheduledRun.LoadPolicy.EXCLUSIVE);
+        scheduleItems();
+        reportCellItems();
+        addRun("main", "red", ScheduledRun.LoadPolicy.EXCLUSIVE, MAIN);
+        isResponding = false;
+
+        scheduleItems();
+
+        assertThat(table.listUnjudgedTasks())
+                .hasSize(4)
+                .allMatch(task -> task.state() == TaskRecord.State.WORKING && !task.hasRunningItem());
+    }
+
     private void addRun(String runId, String team, ScheduledRun.LoadPolicy policy, WorkItem... mainItems) {
         List<WorkItem> items = Stream.concat(
                         Stream.of(mainItems),
@@ -102,7 +118,7 @@ class TaskSchedulerTest {
         var _ = table.takeChanges();
         TaskScheduler scheduler = new TaskScheduler(
                 table,
-                List.of(new AgentTable.Machine(AGENT, capacity, Set.of())),
+                List.of(new AgentTable.Machine(AGENT, capacity, isResponding, Set.of())),
                 0,
                 _ -> OptionalInt.of(finishedPhaseCount));
         scheduler.scheduleItems();
