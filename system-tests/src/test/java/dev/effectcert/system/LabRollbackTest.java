@@ -505,7 +505,8 @@ class LabRollbackTest {
                 lab.startNode(witness);
             }
             String runId = lab.submitVariant("unmodified");
-            lab.awaitStage(runId, "services");
+            // The canaries of the controls have reached every shard by then.
+            lab.awaitStage(runId, "races");
             lab.client.cancelRun(runId);
             lab.awaitRun(runId);
             backUpShard(lab, LabFixture.SECOND_SHARD);
