@@ -31,8 +31,12 @@ counts a refutable finding only if each excuse that could have begun before it h
 |---|---|---|---|
 | 1,500 simulated histories, each agent cut at a random record, with gaps | 4,500 | 91 repeated effects, 37 unjustified and 9 undetermined repeats, 1 premature completion | 0 |
 | A real pass of `reference:effectively-once` on two agents, 42 explained repeats | 480 of cells, 120 of the main task | 0. Two cuts listed an undecided repeat | 0 |
+| A real failure of `reference:effectively-once-unchecked-completion`, with 281 findings | 90 of the main task, in its last third | An unjustified repeat in 38 of the 54 cuts that had a repeat | Not compared |
+| The same | 360 of cells | One in 50 of the 199 cuts that had a repeat | Not compared |
 
-It errs toward listing. A repeat is undecided if an idle host sent no later effect, if a host waited for a request that no control has classified, or if the same step ran once more after the cut. The next attempt then has to show the defect again.
+At first any wait of a possible executor for a service kept a repeat undecided, since it could be a long poll. No cut of that main task then kept a violation, and 12 of its cells did. The controls classify most requests, so now only the others do.
+
+It still errs toward listing. A repeat is undecided if an idle host sent no later effect, if a host waited for a request that no control has classified, or if the same step ran once more after the cut. The next attempt then has to show the defect again.
 
 An undetermined repeat with complete records counts too, or losing an agent would be a way to retry it. A stream that the witness cannot supply blocks the run whatever follows, since it could hold an acknowledged duplicate.
 
