@@ -62,8 +62,9 @@ On Sentinel this retired 34 cells. The Sentinels' logs show `+switch-master` in 
 A crash of all services can cause a failover too, so it gets the same check.
 
 A cell repeats its own erased faults before it seals, and one that had failed over did not. The correct `replicated` was `runner_blocked` for it. Repeating them there is not enough: a message such as `WAIT`
-may not occur on the promoted member. So the faults of members have their own kind of cell, which holds no such fault. An ordinary cell that fails over after a crash of the services still repeats its own.
-The price is that a late duplicate, which a fault of a member arms without a failover, can be erased by a restart.
+may not occur on the promoted member. So the faults of members have their own kind of cell. An ordinary cell that fails over after a crash of the services still repeats its own.
+The first version exempted the faults of members from the survived faults, which traded coverage. Now each single one ends its cell once it has landed, so nothing can erase it. That is the first option after all,
+but for the sequences and the faults with a settled step, which still share cells until a failover.
 
 ## The variants
 

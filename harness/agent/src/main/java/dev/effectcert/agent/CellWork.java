@@ -63,7 +63,7 @@ final class CellWork implements TaskWork {
         usage.setState(CellCapacity.State.IDLE);
         // A special cell may be spent by design, as after a jump of its clocks.
         if (!isSpecial) {
-            losses.countJob(!cell.isReusable() && !cell.hasFailedOver());
+            losses.countJob(!cell.isReusable() && !cell.isSpent());
         }
         Optional<String> abandonCause = losses.findAbandonCause();
         // The judge would otherwise take the missing experiments for an omission of the harness.

@@ -18,6 +18,7 @@ import dev.effectcert.experiment.scheduler.RetryRules;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.SurvivedFaults;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.clock.Libfaketime;
@@ -56,7 +57,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private @Nullable String powerLossFailure = "the engine did not start with its data directories on FUSE";
 
     private volatile boolean isClean = true;
-    private volatile boolean hasFailedOver;
+    private volatile boolean isSpent;
 
     private SupervisedCell(Plan plan, TaskScope runTasks, Function<TaskScope, ProcessCell> cellFactory) {
         this.runTasks = runTasks;
@@ -198,7 +199,9 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             isClean &= !experiment.hasUpgrade();
         }
         // A stall is recorded when it ends, so the status is derived last.
-        return listAttempts().getLast().status();
+        Status status = listAttempts().getLast().status();
+        isSpent = isSpent || (status == Status.LANDED && SurvivedFaults.endsCell(experiment));
+        return status;
     }
 
     private void skipPowerLoss(Experiment experiment, String cause) {
@@ -227,7 +230,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     @Override
     public boolean isReusable() {
-        return canRestage() && !hasFailedOver;
+        return canRestage() && !isSpent;
     }
 
     @Override
@@ -235,9 +238,12 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         return isClean && !isStopped();
     }
 
-    /** A failover may be irreversible, so the cell then takes no further job. */
-    public boolean hasFailedOver() {
-        return hasFailedOver;
+    /**
+     * Returns whether the cell takes no further job by design: after a failover, which may be irreversible, or after a fault of a member
+     * that its hosts must survive.
+     */
+    public boolean isSpent() {
+        return isSpent;
     }
 
     public boolean isStopped() {
@@ -272,7 +278,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         boolean hasCompleted = explorer.checkClean();
         cell.finishWorkflows();
         isClean = hasCompleted && !cell.isRestartBlocked();
-        hasFailedOver = hasFailedOver || (hasCompleted && cell.detectFailover());
+        isSpent = isSpent || (hasCompleted && cell.detectFailover());
         // They follow the first job, since the explorer takes all traffic before it for that of an idle engine.
         if (isClean && !hasRunControls) {
             runControls();

@@ -25,16 +25,23 @@ public final class SurvivedFaults {
     public static boolean containsExperiment(Experiment experiment) {
         return experiment.injections().size() == 1
                 && !HOST_EXITS.contains(experiment.injections().getFirst().action())
-                && experiment.selectCellKind() == CellKind.ORDINARY
+                && (experiment.selectCellKind() == CellKind.ORDINARY
+                        || experiment.selectCellKind() == CellKind.MEMBER_FAULTS)
                 && experiment.repetition() == null
                 && (experiment.precondition() == Precondition.NONE
                         || experiment.precondition() == Precondition.CONTENDED
                         || experiment.precondition() == Precondition.BRANCHES_AT_GATES);
     }
 
+    /** Returns whether {@code experiment} is among these and is the last on its cell, which a later failover could keep from repeating it. */
+    public static boolean endsCell(Experiment experiment) {
+        return containsExperiment(experiment) && experiment.selectCellKind() == CellKind.MEMBER_FAULTS;
+    }
+
     /** Returns whether {@code experiment} is among these and is expected to cause no restart. If it runs last, it runs once. */
     public static boolean runsLast(Experiment experiment) {
         return containsExperiment(experiment)
+                && !endsCell(experiment)
                 && !IDLE_CONNECTION_ENDS.contains(
                         experiment.injections().getFirst().action());
     }

@@ -91,6 +91,18 @@ class MemberEnumeratorTest {
     }
 
     @Test
+    void shouldEndACellAfterEachSingleFaultOfAMemberSoThatItsHostsSurvive() throws IOException {
+        assertThat(listRequired(REPLICATED_STORE))
+                .filteredOn(experiment -> experiment.selectCellKind() == CellKind.MEMBER_FAULTS
+                        && experiment.injections().size() == 1
+                        && experiment.precondition() == Precondition.NONE)
+                .isNotEmpty()
+                .allMatch(SurvivedFaults::containsExperiment)
+                .allMatch(SurvivedFaults::endsCell)
+                .noneMatch(SurvivedFaults::runsLast);
+    }
+
+    @Test
     void shouldLetAReplicatedStoreCertify() throws IOException {
         assertThat(Plan.create(1, Profiles.load("certification"), loadManifest(REPLICATED_STORE))
                         .isCertifying())
