@@ -39,6 +39,7 @@ so a correct engine would be blocked. The hold is now a loss unless the workflow
 - **Anchoring the load's faults at 35 to 80% puts them under load.** A load of 500 effects ended 2 s after the first. The load now waits halfway between two anchors until the earlier fault is healed.
 - **A failover at 80% costs only the steps in flight.** It leaves a stale pool in every host, and its anchor was a long workflow, which the load starts early. In a short load, 95% of the synthetic
   duplicates then gave `blocked`. It is now at 98%, on a short workflow.
+- **The standby's faults can come in any order.** Its crash came 1 s before the primary's, so it had not resynchronized, and the load had an outage and no failover. That crash now comes first.
 - **`sessionTimeout` covers a held member.** The correct `session-lock` was `blocked`, with the advice to declare a timeout that its hosts do not have. A hold of the serving member for `takeoverTimeout` now ends the session by itself.
 - **`recoveryDeadline` bounds a failover.** Sentinel's default is 30 s, so a manifest with 10 s would pass without one. One experiment keeps the member down for a minute, unless another serves before that.
 - **The example of `init --replicated` was correct.** It read a workflow's status without `WAIT`. That was found by reading, before its first run.

@@ -293,10 +293,11 @@ public final class ScheduleBuilder {
      */
     private void addMemberFaults(List<PlannedWorkflow> workflowsWithoutFault, Duration standbyDuration) {
         Duration failoverDuration = manifest.timings().recoveryDeadline();
+        // The crash of a standby comes first, so that it has caught up by the failover.
         List<MemberFaultTemplate> templates = List.of(
-                new MemberFaultTemplate(Fault.Kind.PARTITION, Fault.Role.STANDBY_MEMBER, 40, standbyDuration),
+                new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.STANDBY_MEMBER, 40, standbyDuration),
                 new MemberFaultTemplate(Fault.Kind.PAUSE, Fault.Role.STANDBY_MEMBER, 60, standbyDuration),
-                new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.STANDBY_MEMBER, 80, standbyDuration),
+                new MemberFaultTemplate(Fault.Kind.PARTITION, Fault.Role.STANDBY_MEMBER, 80, standbyDuration),
                 new MemberFaultTemplate(Fault.Kind.CRASH, Fault.Role.MEMBER, 98, failoverDuration));
         // The load starts its long workflows ahead of their turn.
         List<PlannedWorkflow> shortWorkflows = workflowsWithoutFault.stream()

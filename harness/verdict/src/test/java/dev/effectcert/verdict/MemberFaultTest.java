@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The service "store" has three members, of which the first serves host A. The service "locks" has one. */
 class MemberFaultTest {
@@ -103,11 +104,12 @@ class MemberFaultTest {
         repeatStep().completeWorkflow(1500).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
-    @Test
-    void shouldLetACrashExcuseNoStepThatIsClaimedAfterTheFailover() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldLetACrashExcuseNoStepThatIsClaimedAfterTheFailover(boolean isSameService) {
         serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, -3000);
         injectFault(Fault.Kind.CRASH, PRIMARY, -2500);
-        serveWorkflow(NodeId.ofHost(A.host()), FOLLOWER, -1000);
+        serveWorkflow(NodeId.ofHost(A.host()), isSameService ? FOLLOWER : LOCKS, -1000);
 
         script.sendEffect(A, "first", 10).sendEffect(B, "second", 3000).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }

@@ -24,7 +24,9 @@ public final class ServingMembers {
 
     private final List<NodeId> members;
     private final Set<String> unreplicatedServices;
-    private final Set<Long> usedLinks = ConcurrentHashMap.newKeySet();
+
+    /** By encoded link, when it first carried the id of any workflow. */
+    private final Map<Long, Long> firstUsesNs = new ConcurrentHashMap<>();
 
     /** Each list holds pairs of an encoded link and the time of its record. */
     private final Map<Integer, LongArrayList> linksByWorkflow = new ConcurrentHashMap<>();
@@ -39,7 +41,7 @@ public final class ServingMembers {
 
     public void addRecord(MemberServed record, long timeNs) {
         long link = encodeLink(record.client().namesHost() ? record.client().index() : MEMBER_CLIENT, record.member());
-        usedLinks.add(link);
+        firstUsesNs.merge(link, timeNs, Math::min);
         LongArrayList links = linksByWorkflow.computeIfAbsent(record.workflow(), _ -> new LongArrayList());
         synchronized (links) {
             links.add(link);
@@ -57,10 +59,15 @@ public final class ServingMembers {
         return hasServedHost(member, workflow, MEMBER_CLIENT, timeNs);
     }
 
-    /** Returns when, after {@code crashNs}, another member of the same service began to serve {@code host}, or infinity. */
+    /**
+     * Returns when, after {@code crashNs}, a replacement of {@code member} began to serve {@code host}, or infinity. That is another
+     * member of its service, or one that had never served that host.
+     */
     public long findReplacementNs(NodeId member, PlannedWorkflow workflow, int host, long crashNs) {
         return members.stream()
-                .filter(other -> Objects.equals(other.service(), member.service()) && !other.equals(member))
+                .filter(other -> !other.equals(member))
+                .filter(other -> Objects.equals(other.service(), member.service())
+                        || firstUsesNs.getOrDefault(encodeLink(host, other), 0L) > crashNs)
                 .mapToLong(other -> findFirstTimeNs(workflow, host, other))
                 .filter(timeNs -> timeNs > crashNs)
                 .reduce(TimeRange.INFINITY_NS, Math::min);
@@ -71,12 +78,12 @@ public final class ServingMembers {
      * no other member, such as one for heartbeats, and for every member if the traffic shows no id at all.
      */
     public boolean mayServeUnseen(NodeId member) {
-        return usedLinks.isEmpty() || unreplicatedServices.contains(member.service());
+        return firstUsesNs.isEmpty() || unreplicatedServices.contains(member.service());
     }
 
     /** Returns whether {@code host} can have sent a renewal or a write to {@code member} at any time. */
     boolean mayHaveServed(NodeId member, int host) {
-        return mayServeUnseen(member) || usedLinks.contains(encodeLink(host, member));
+        return mayServeUnseen(member) || firstUsesNs.containsKey(encodeLink(host, member));
     }
 
     /** Returns when the link first carried the id of {@code workflow}, or infinity. */
