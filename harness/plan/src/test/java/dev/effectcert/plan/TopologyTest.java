@@ -156,15 +156,6 @@ class TopologyTest {
         assertThat(stored.createVariables(HOST)).isEqualTo(topology.createVariables(HOST));
     }
 
-    @Test
-    void shouldNotCertifyAManifestWithReplicas() throws IOException {
-        Profile profile = Profiles.load("certification");
-        Manifest singleService = loadManifest(MANIFEST.substring(0, MANIFEST.indexOf("  - {name: cache")));
-
-        assertThat(Plan.create(1, profile, singleService).isCertifying()).isTrue();
-        assertThat(Plan.create(1, profile, manifest).isCertifying()).isFalse();
-    }
-
     private List<Link> resolveAddresses(String addresses) {
         return Stream.of(addresses.split(",", -1))
                 .map(address -> address.split(":", -1))

@@ -25,7 +25,6 @@ import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
-import dev.effectcert.evidence.event.MemberEvent;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
@@ -78,10 +77,6 @@ final class FaultDescriber {
                 new EventText(
                         hosts, Kind.NEUTRAL, "no fault", name + " was skipped: " + formatConstant(skipped.reason()));
         };
-    }
-
-    EventText describeMemberEvent(MemberEvent event) {
-        return new MemberDescriber(plan).describeEvent(event);
     }
 
     static EventText describeHost(HostEvent event) {

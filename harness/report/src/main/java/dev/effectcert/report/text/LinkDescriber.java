@@ -13,28 +13,27 @@ import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosedByHost;
 import dev.effectcert.evidence.event.RetiredEvent.IdleConnectionLost;
 import dev.effectcert.evidence.event.RetiredEvent.LostConnectionDiscarded;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.report.text.StepEvent.Kind;
 
 /** Describes what the proxy saw of a host's connections. */
 final class LinkDescriber {
     private LinkDescriber() {}
 
-    static EventText describeLink(LinkEvent event) {
+    static EventText describeLink(LinkEvent event, MemberDescriber nodes) {
         return switch (event) {
-            case ConnectionEnded end -> new EventText(end.sender(), Kind.FAULT, "closed", describeEnd(end));
+            case ConnectionEnded end -> new EventText(end.sender(), Kind.FAULT, "closed", describeEnd(end, nodes));
             case ConnectionReopened reopening ->
                 new EventText(
                         reopening.sender(),
                         Kind.DETAIL,
                         "reopened",
-                        "replaced a reset connection to " + formatNode(reopening.target()));
+                        "replaced a reset connection to " + nodes.formatNode(reopening.target()));
             case TrafficEncrypted encryption ->
                 new EventText(
                         encryption.sender(),
                         Kind.DETAIL,
                         "encrypted",
-                        "encrypted its traffic to " + formatNode(encryption.target()));
+                        "encrypted its traffic to " + nodes.formatNode(encryption.target()));
             case ClaimRaced race ->
                 new EventText(
                         race.sender(),
@@ -76,8 +75,8 @@ final class LinkDescriber {
         };
     }
 
-    private static String describeEnd(ConnectionEnded end) {
-        String target = formatNode(end.target());
+    private static String describeEnd(ConnectionEnded end, MemberDescriber nodes) {
+        String target = nodes.formatNode(end.target());
         String action = switch (end.initiator()) {
             case HOST -> "closed its connection to " + target;
             case TARGET -> target + " ended its connection";
@@ -90,9 +89,5 @@ final class LinkDescriber {
                     case PENDING -> ", and a request failed";
                     case UNKNOWN -> ", whose last data had no reply";
                 };
-    }
-
-    private static String formatNode(NodeId node) {
-        return node.namesHost() ? "host " + node.index() : "service " + node.service();
     }
 }

@@ -8,15 +8,16 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Topology;
+import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.text.StepEvent.Kind;
 import java.util.List;
 
 /** Describes the members of the services, and their faults. */
 final class MemberDescriber {
-    private final Topology topology;
+    private final Manifest manifest;
 
     MemberDescriber(Plan plan) {
-        topology = new Topology(plan.getManifest(), 0);
+        manifest = plan.getManifest();
     }
 
     EventText describeEvent(MemberEvent event) {
@@ -27,9 +28,8 @@ final class MemberDescriber {
                         Kind.DETAIL,
                         "served",
                         client.namesHost()
-                                ? "its link to %s began to carry the workflow's id".formatted(formatMember(member))
-                                : "%s sent the workflow's id to %s"
-                                        .formatted(formatMember(client), formatMember(member)));
+                                ? "its link to %s began to carry the workflow's id".formatted(formatNode(member))
+                                : "%s sent the workflow's id to %s".formatted(formatNode(client), formatNode(member)));
             case FailoverObserved _ ->
                 new EventText(
                         List.of(StepEvent.SERVICES), Kind.NEUTRAL, "failover", "the members have changed their roles");
@@ -42,7 +42,7 @@ final class MemberDescriber {
         if (member == null) {
             return "the links between members were held";
         }
-        return formatMember(member)
+        return formatNode(member)
                 + switch (fault.kind()) {
                     case PAUSE -> " was paused";
                     case PARTITION -> " was isolated from the other members";
@@ -50,7 +50,12 @@ final class MemberDescriber {
                 };
     }
 
-    private String formatMember(NodeId member) {
-        return "service " + topology.formatName(member);
+    /** Returns a name such as "host 3" or "service store-0". */
+    String formatNode(NodeId node) {
+        if (node.namesHost()) {
+            return "host " + node.index();
+        }
+        return "service "
+                + (manifest.hasSeveralMembers() ? new Topology(manifest, 0).formatName(node) : node.service());
     }
 }

@@ -60,6 +60,7 @@ public final class StepDescriber {
     private static final long ACK_OFFSET_NS = 1_000_000;
 
     private final FaultDescriber faults;
+    private final MemberDescriber members;
     private final PowerDescriber disks;
     private final ExperimentDescriber experiments = new ExperimentDescriber();
     private final Map<List<String>, Integer> effectNumbers = new HashMap<>();
@@ -69,6 +70,7 @@ public final class StepDescriber {
     private StepDescriber(Plan plan, StepHistory history) {
         disks = new PowerDescriber(plan);
         faults = new FaultDescriber(plan);
+        members = new MemberDescriber(plan);
         StepExecution.listExecutions(history.entries().stream()
                         .map(entry -> entry.record().event())
                         .toList())
@@ -149,9 +151,9 @@ public final class StepDescriber {
             case ExperimentEvent experiment -> experiments.describeEvent(experiment);
             case ClaimEvent claim -> describeClaim(claim);
             case FaultEvent fault -> faults.describeFault(fault);
-            case LinkEvent link -> LinkDescriber.describeLink(link);
+            case LinkEvent link -> LinkDescriber.describeLink(link, members);
             case PowerEvent power -> disks.describeEvent(power);
-            case MemberEvent member -> faults.describeMemberEvent(member);
+            case MemberEvent member -> members.describeEvent(member);
             case StoreErrorEvent error -> StoreErrorDescriber.describeError(error);
             case PushEvent push -> PushDescriber.describePush(push);
             case RetiredEvent retired -> LinkDescriber.describeRetired(retired);

@@ -15,6 +15,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
@@ -64,6 +65,9 @@ class RepeatDiagnosisTest {
             STORE_LOST_DATA | false | CRASH_HOST@EFFECT@0 CRASH_SERVICES@PREVIOUS_FAULT@0 | begin0 send0 point0 CRASH0 point0 outage0 wait0 begin1 send1
             RETRY_RERUNS_BODY | false | CRASH_HOST@EFFECT@0 ANSWER_UNAVAILABLE@ATTEMPT@0 | begin0 send0 point0 CRASH0 wait0 point1 refused1 begin1 send1
             UNSYNCED_WRITE          | true  | CRASH_SERVICES@COMPLETION@0 | begin0 send0 complete0 point0 outage0 power0 begin1 send1
+            FAILOVER_LOST_WRITE | true | CRASH_MEMBER@COMPLETION@0 | served0 begin0 send0 complete0 point0 member0 served1 begin1 send1
+            STORE_REOPENED_WORKFLOW | true | CRASH_MEMBER@COMPLETION@0 | served0 begin0 send0 complete0 point0 member0 begin1 send1
+            LAGGING_REPLICA_READ | true | HOLD_MEMBER_LINKS@GATE@0 | served0 begin0 point0 send0 CRASH0 wait0 served1 begin1 send1
             CLOCK_COMPARISON | false | SKEW_CLOCK_AHEAD@SUBMISSION@0 CRASH_HOST@EFFECT@0 | point0 begin0 send0 point0 CRASH0 wait0 begin1 send1
             STARTUP_RECOVERY        | true  | RESTART_OTHER_HOST@GATE@0 | begin0 point0 CRASH1 exit1 wait0 begin2 send2 send0
             LEASE_EXPIRED_IN_QUEUE  | true  | OCCUPY_WORKERS@SUBMISSION@0 | point0 wait0 begin0 begin1 send0 send1
@@ -86,6 +90,13 @@ class RepeatDiagnosisTest {
         assertThat(history.story())
                 .containsSubsequence("then had the reply to \"READ\" delayed", "host 1 began it again");
         assertThat(history.events()).map(StepEvent::offsetNs).isSorted();
+    }
+
+    @Test
+    void shouldNameTheMemberThatAFaultHit() {
+        assertThat(describeHistory(true, "CRASH_MEMBER@EFFECT@0", "begin0 send0 point0 member0 begin1 send1")
+                        .story())
+                .contains("service store was killed and stayed down");
     }
 
     private FindingHistory describeHistory(boolean excusesLosses, String experiment, String script) {
@@ -120,6 +131,12 @@ class RepeatDiagnosisTest {
             case "exit" -> new HostExited(sender, 137, true);
             case "power" -> new PowerLost(NodeId.ofMember("store", 0), 100);
             case "outage" -> startFault(Fault.Kind.CRASH, Fault.Role.SERVICES, List.of());
+            // Each host is served by the member of its own index.
+            case "served" -> new MemberServed(NodeId.ofHost(sender.host()), NodeId.ofMember("store", sender.host()), 0);
+            case "member" -> {
+                faults.add(Fault.createForMembers(faults.size(), Fault.Kind.CRASH, Fault.Role.MEMBER, 0, 0, 0));
+                yield new FaultStarted(faults.size() - 1, List.of(), NodeId.ofMember("store", sender.host()));
+            }
             case "wait" -> {
                 timeNs += WAIT_NS;
                 yield new ActionReleased(0, false);
