@@ -53,6 +53,7 @@ class ContractCheckTest {
             per-executor-id, logical-id,  different values of logicalId
             derived-execution-id, execution-id, the body ran again with the same executionId
             new-id-on-retry, retry,       the retry changed deliveryId
+            pushing-unobserved, assignment, ran on the host of their dispatch
             """)
     void shouldNameOnlyTheDefectOfVariant(String variant, String expectedPart, String expectedMessage)
             throws Exception {
