@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the figures of a verdict into sentences for a reader who has not read the manual. */
 public final class VerdictText {
@@ -84,7 +85,16 @@ public final class VerdictText {
                                 Formats.formatCount(experiments.optionalNotLanded()),
                                 Formats.formatQuantity(experiments.discardedAttempts(), "attempt"),
                                 Formats.formatQuantity(experiments.cells(), "cell"))
-                + (experiments.failovers() == null ? "" : ", of which " + experiments.failovers() + " failed over");
+                + (experiments.failovers() == null ? "" : ", of which " + experiments.failovers() + " failed over")
+                + describeMissingPowerLoss(experiments.powerLoss());
+    }
+
+    private static String describeMissingPowerLoss(Coverage.@Nullable PowerLoss powerLoss) {
+        return powerLoss == null || powerLoss.unavailableCause() == null
+                ? ""
+                : "; %s could not be staged"
+                        .formatted(Formats.formatQuantity(
+                                powerLoss.planned() - powerLoss.landed(), "power loss experiment"));
     }
 
     public static String describeStalls(Verdict.LabStalls stalls) {
