@@ -33,3 +33,17 @@ The fatal errors of MySQL, MongoDB, Redis, HTTP/2 and AMQP are tested only with 
 ## Cost
 
 A store that ends a session by itself now blocks a correct engine that repeats the step, where 0.4.0 could pass it.
+
+## A reset a millisecond before the gate
+
+A certification of db-scheduler was `blocked` by one repeat in 6,232 experiments. A reset was due at the reply to a heartbeat, which came between the claim and the gate, 1.1 ms before the latter. The body
+ran, its completion write failed on a pooled connection that the reset had ended, and the step was revived 6 s later. The engine's log shows all of this. The same reset after the gate is a loss.
+
+| Option | Why not |
+|---|---|
+| Run the experiment again | An undetermined repeat could be retried until it passed |
+| Keep the client's socket open, and record its first write | The client would not learn of the reset while idle, which is another fault |
+| Any reset after the claim is a loss | An engine that queues the step again and also runs it would pass |
+| A loss once the lease has expired and the effect is sent, if the host had no connection from the reset to its gate | Chosen. Such a host cannot have given the step back before it ran it |
+
+The reset of a host's only connection has the record of a dropped message, so it still leaves doubt.

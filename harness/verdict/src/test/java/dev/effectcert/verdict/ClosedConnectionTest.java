@@ -16,6 +16,7 @@ import static dev.effectcert.verdict.RepeatScripts.rerunAtGate;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
@@ -134,6 +135,25 @@ class ClosedConnectionTest {
             long reopeningMs, long successorMs, Reason expected) {
         rerunAtGate(scriptStep(), B, successorMs, 6)
                 .resetConnection(A, PENDING, 2)
+                .addEvent(reopeningMs, new ConnectionReopened(A, StepScript.STORE))
+                .assertRepeat(expected);
+    }
+
+    /** The owner enters its gate at 5 ms, and its completion write can fail on a connection that was reset at 2 ms. */
+    @ParameterizedTest
+    @CsvSource({
+        "5, 30, 6, 2100, AVOIDABLE_REPEAT",
+        "1, 30, 6, 2100, UNDETERMINED_REPEAT",
+        "5, 3, 6, 2100, UNDETERMINED_REPEAT",
+        "5, 30, 6, 200, UNDETERMINED_REPEAT",
+        "5, 30, 2500, 2100, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainOnlyALaterTakeoverFromAnOwnerThatHadNoConnectionAtItsGate(
+            int resetCount, long reopeningMs, long openingMs, long successorMs, Reason expected) {
+        rerunAtGate(scriptStep(), B, successorMs, openingMs)
+                .addEvent(2, new ConnectionsReset(A, resetCount, 0))
+                .endConnection(A, Initiator.HARNESS, PENDING, 2)
+                .endConnection(A, Initiator.HARNESS, IDLE, 2)
                 .addEvent(reopeningMs, new ConnectionReopened(A, StepScript.STORE))
                 .assertRepeat(expected);
     }

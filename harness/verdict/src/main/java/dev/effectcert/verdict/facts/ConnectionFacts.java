@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.facts;
 
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
@@ -33,6 +34,7 @@ public final class ConnectionFacts {
     private final SenderIndex<ConnectionEnded> ends = new SenderIndex<>();
     private final SenderIndex<ConnectionEnded> doubtfulEnds = new SenderIndex<>();
     private final SenderIndex<ConnectionReopened> reopenings = new SenderIndex<>();
+    private final SenderIndex<ConnectionsReset> totalResets = new SenderIndex<>();
     private final Map<Sender, Fact> stalePools = new HashMap<>();
 
     public ConnectionFacts(
@@ -62,6 +64,10 @@ public final class ConnectionFacts {
                                 Kind.STALE_POOL, sender, end, end.timeNs() - recordDelayNs, TimeRange.INFINITY_NS));
             }
         }
+        // The drop of a message also records a reset, of one connection among any number.
+        log.listEvents(ConnectionsReset.class).stream()
+                .filter(record -> record.event().connectionCount() > 1)
+                .forEach(record -> totalResets.addRecord(record.event().sender(), record));
         log.listEvents(ConnectionReopened.class)
                 .forEach(record -> reopenings.addRecord(record.event().sender(), record));
     }
@@ -99,6 +105,18 @@ public final class ConnectionFacts {
                 .filter(end -> end.event().initiator() == Initiator.HARNESS)
                 .count();
         return resetCount > 0 && reopenings.streamRecords(sender, window).count() >= resetCount;
+    }
+
+    /** Returns whether {@code reset} ended every connection of {@code sender} before {@code timeNs}, and it had opened none by then. */
+    public boolean hasStayedDisconnected(Sender sender, Fact reset, long timeNs) {
+        return reset.getStartNs() < timeNs
+                && totalResets
+                        .streamRecords(sender, reset.period())
+                        .anyMatch(record -> reset.records().contains(record.id()))
+                && reopenings
+                        .streamRecords(sender, new TimeRange(reset.getStartNs(), timeNs))
+                        .findAny()
+                        .isEmpty();
     }
 
     private boolean leavesDoubt(Recorded<ConnectionEnded> end) {

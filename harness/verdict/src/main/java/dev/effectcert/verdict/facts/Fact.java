@@ -91,6 +91,8 @@ public record Fact(
         /** From the exit of one member among several until it is ready. It touches only the executors that it served. */
         MEMBER_OUTAGE(Category.OUTAGE, PROVEN, "a crash of its serving member"),
         RESET(Category.CONNECTION_END, PROVEN, "a connection that the harness reset"),
+        /** It ended every connection just before the gate, and the host opened none until its body had begun. */
+        UNNOTICED_RESET(Category.CONNECTION_END, PROVEN, "a reset of all its connections"),
         CLOSED_HOLD(Category.CONNECTION_END, PROVEN, "a connection that was closed while the harness held its traffic"),
         /** The peer knew the workflow, and a request of the executor to it failed. */
         PEER_EXIT(Category.CONNECTION_END, PROVEN, "the exit of a peer"),

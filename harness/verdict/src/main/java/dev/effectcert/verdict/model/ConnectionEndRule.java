@@ -10,14 +10,29 @@ final class ConnectionEndRule {
     private ConnectionEndRule() {}
 
     static Stream<Loss> streamLosses(Handover handover) {
-        return handover.owner().facts().stream().flatMap(cause -> switch (cause.kind()
-                .getCategory()) {
-            case CONNECTION_END ->
-                streamEnd(handover, Rule.CONNECTION_END, cause, cause.getEndNs(), handover.findRerunNs(cause))
-                        .filter(_ -> !handover.needsProof() || hitsExecution(handover, cause));
-            case OUTAGE -> streamOutageLosses(handover, cause);
-            default -> Stream.empty();
-        });
+        return handover.owner().facts().stream()
+                .flatMap(cause -> switch (cause.kind().getCategory()) {
+                    case CONNECTION_END -> streamConnectionLosses(handover, cause);
+                    case OUTAGE -> streamOutageLosses(handover, cause);
+                    default -> Stream.empty();
+                });
+    }
+
+    private static Stream<Loss> streamConnectionLosses(Handover handover, Fact cause) {
+        if (!handover.needsProof() || hitsExecution(handover, cause)) {
+            return streamEnd(handover, Rule.CONNECTION_END, cause, cause.getEndNs(), handover.findRerunNs(cause));
+        }
+        if (cause.kind() != Kind.UNNOTICED_RESET) {
+            return Stream.empty();
+        }
+        // The completion write can fail on a connection that was reset. The step is then free once its lease expires.
+        long expiryNs = handover.findExpiryNs(cause, handover.model().getExpiryTimeoutNs());
+        return streamEnd(
+                handover,
+                Rule.CONNECTION_END,
+                cause,
+                cause.getEndNs(),
+                Math.max(expiryNs, handover.findCommitPeriod().minNs()));
     }
 
     /** A lease outlives a connection, so an execution that began after the end of one has not provably lost by it. */

@@ -8,6 +8,7 @@ import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.facts.Certainty;
+import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.facts.StoreErrorFacts;
@@ -117,14 +118,25 @@ final class FactSelector {
                                 executor, workflow, new TimeRange(claimNs, activity.startNs())));
     }
 
-    /** An execution that began under its lease, after its host had reconnected, cannot have been lost by the reset. */
+    /**
+     * An execution that began under its lease, after its host had reconnected, cannot have been lost by the reset. A host that had no
+     * connection until then cannot have given the step back.
+     */
     private Fact classifyReset(Fact reset, Sender executor, Activity activity) {
-        boolean isSurvived = reset.kind() == Kind.RESET
-                && !premises.needsProof()
-                && !premises.model().losesClaimWithConnection()
-                && activity.start().event() instanceof GateEntered
-                && history.connectionFacts().hasReconnected(executor, reset, activity.startNs());
-        return isSurvived ? reset.withKind(Kind.SURVIVED_RESET) : reset;
+        if (reset.kind() != Kind.RESET
+                || premises.model().losesClaimWithConnection()
+                || !(activity.start().event() instanceof GateEntered)) {
+            return reset;
+        }
+        ConnectionFacts connections = history.connectionFacts();
+        if (premises.needsProof()) {
+            return connections.hasStayedDisconnected(executor, reset, activity.startNs())
+                    ? reset.withKind(Kind.UNNOTICED_RESET)
+                    : reset;
+        }
+        return connections.hasReconnected(executor, reset, activity.startNs())
+                ? reset.withKind(Kind.SURVIVED_RESET)
+                : reset;
     }
 
     /** A reply from an execution that is under way acknowledges no grant: it answers a probe, or reports the result. */
