@@ -25,6 +25,7 @@ from audit.engine.settings import Variant
 
 # Each list costs the main task three of its six attempts.
 STAGE_LISTS = (["starting", "races", "quiet", "publishing"], ["hosts", "scenarios", "load", "judging", "reporting"])
+FINAL_STAGES = STAGES[STAGES.index("judging") :]
 EXIT_CODES = {Variant.CORRECT: 0, Variant.DUPLICATE: 1}
 USAGE_EXIT_CODE = 64
 SIGNALS = (signal.SIGKILL, signal.SIGINT, signal.SIGTERM)
@@ -82,6 +83,8 @@ class InterruptedRun:
 
     def _interrupt_command(self, stage: str, signal_number: signal.Signals, has_rival: bool) -> None:
         """With `has_rival`, a second command with the same `--output` must be refused first."""
+        # A command shows a later stage until it has found its lost tasks, but skips the last stages that are complete.
+        stages = STAGES[STAGES.index(stage) :] if stage in FINAL_STAGES else [stage]
         # A shell's background job inherits an ignored SIGINT.
         command = ["env", "--default-signal", str(self._log.launcher), *self._arguments]
         with (
@@ -92,7 +95,7 @@ class InterruptedRun:
         ):
             for line in process.stdout or []:
                 command_log.write(line)
-                if (match := STAGE_PATTERN.match(line.decode())) and match[1] in STAGES[STAGES.index(stage) :]:
+                if (match := STAGE_PATTERN.match(line.decode())) and match[1] in stages:
                     if has_rival:
                         self._log.probe_command(ProbeTopic.RESUMPTION, self._arguments, [USAGE_EXIT_CODE])
                     command_log.write(f"{signal_number.name}\n".encode())
