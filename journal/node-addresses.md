@@ -104,9 +104,8 @@ A socket file crosses network namespaces, so each node also has a mount namespac
 **The fallback** is decided once, by the command that starts a local run, and is part of the run description. An agent never falls back by itself: two agents
 that disagreed would not understand each other's tunnels, and a passing failure, such as a lack of descriptors, would silently weaken a run.
 
-Faults of members need these:
+**Cost.** On four cores that another run also used, `NodeNamespaceBenchmark` made 1,000 network namespaces in 0.97 to 1.17 s, and their mount namespaces in 2.7 to 3.6 s, in three runs.
+As an unprivileged user on two cores, `quick` passed the reference engine in 78.7 s of harness time. No run with 200 or 1,000 hosts has been compared with the shared network.
 
-- A member's connections have no policy, framer or observer. `NodeLinks.createPlainConnection` is the place for them, and a connection to a member must then pass its inbound address as one to a host does.
-- A member that exits by itself is an outage for all hosts (`MemberExitTest`), and `ServiceExited` names it by text and not by `NodeId`.
-- `PlanSettings` withholds certification from every manifest with the new keys, and `Exclusions` and the report's summary say so.
-- Restate was not run in these namespaces.
+**What the private files broke.** Three system tests and the audit's engine signalled through shared files, and one test posted to a host's gateway from outside. Two were found only by running:
+`HungServiceTest` passed its broken engine, because the defect's trigger never arrived, and the training run of the Java adapters' class archives wrote nothing, which the build only prints as a notice.

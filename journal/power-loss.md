@@ -43,3 +43,21 @@ waits for its sync is crashed a settle time after that sync began.
 - A thread that waits for a FUSE reply cannot die, and the kernel reports only its first signal, which is the harness's SIGSTOP. Answering that with `EINTR` would
   also fail the `fsync` of a live process that gets a timer signal. So the server polls for a pending SIGKILL.
 - The kernel does not pass `sync` or `syncfs` to such a server. That is a known issue.
+- The first report blamed a lost completion on a start request that is not idempotent, since the repeat followed a resubmission. A loss of written bytes between the two executions now decides the likely cause.
+
+## Results
+
+Each row is one run with 8 hosts, 500 effects and only the experiments with a loss of power, on four busy cores.
+
+| Engine | Outcome | Harness time |
+|---|---|---|
+| The reference engine, 29 such experiments | `pass` | 62 s |
+| A queue on Redis with `appendfsync always` | `pass` | 194 s |
+| The same with `everysec` | `fail`: 4 repeats and 9 lost steps | 192 s |
+| db-scheduler | `pass` | 186 s |
+| db-scheduler with `synchronous_commit=off` | `fail`: 5 repeats and 5 lost steps | 269 s |
+| DBOS | `pass` | 193 s |
+| The reference engine, as a user who cannot open `/dev/fuse`, on two cores | `pass`, with the omission stated | 103 s |
+
+The Python example, BullMQ, pg-boss, Quartz, Temporal and Restate each passed one replay of the held syncs. `LostCompletion.java` repeated the first task in
+3 of 3 runs with `synchronous_commit=off`, and none of five tasks with it on. FUSE without root was tested only in a user namespace that root had created.
