@@ -26,7 +26,7 @@ the run needs the follow-ups of both.
 
 A revoked task may keep running, but its streams are fenced before they are judged, so it can acknowledge nothing that the verdict lacks. A record names each member's process, so a restarted agent never writes a stream twice.
 Timeouts count only the time in which the loop ran: a pause of the coordinator or the registry revokes nothing. An agent that fails a task gets none of that run for one lease timeout, doubling up to 64, unless no other agent can take one. Without that,
-one broken disk used up all six attempts of an item, since its agent was always the emptiest.
+one broken disk used up all six attempts of an item, since its agent was always the emptiest. A restart or a silence counts too: the audit showed that a crash-looping agent otherwise takes all six attempts in 23 s.
 
 ### Orders are whole states
 

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The agents that have joined, and how long each has been silent. Confined to one thread. */
@@ -25,7 +26,12 @@ final class AgentTable {
     private static final long MAX_REPLY_AGE_NS = Duration.ofSeconds(2).toNanos();
 
     /** An agent that takes tasks while it {@code isResponding}, except those of {@code excludedRunIds}. */
-    record Machine(TaskMember member, AgentCapacity capacity, boolean isResponding, Set<String> excludedRunIds) {}
+    record Machine(
+            TaskMember member,
+            AgentCapacity capacity,
+            boolean isResponding,
+            Set<String> excludedRunIds,
+            Map<String, Integer> failureCountsByRun) {}
 
     private record Backoff(int failureCount, long endNs) {}
 
@@ -35,7 +41,6 @@ final class AgentTable {
 
         long lastContactNs;
         boolean hasFailedCall;
-        final Map<String, Backoff> backoffsByRun = new HashMap<>();
 
         AgentEntry(long nowNs) {
             lastContactNs = nowNs;
@@ -44,6 +49,9 @@ final class AgentTable {
 
     private final long leaseTimeoutNs;
     private final Map<String, AgentEntry> entries = new TreeMap<>();
+
+    // By agent and then by run. They outlast an agent's removal, since it may join again.
+    private final Map<String, Map<String, Backoff>> backoffsByAgent = new HashMap<>();
 
     private final Set<String> removedAgents = new HashSet<>();
 
@@ -105,11 +113,11 @@ final class AgentTable {
     }
 
     /**
-     * An agent that fails its tasks is always the emptiest, so without a backoff it would use up every item's attempts. The cause may
+     * An agent that fails or loses its tasks is always the emptiest, so without a backoff it would use up every item's attempts. The cause may
      * be the run, so the backoff applies to no other.
      */
     void recordFailure(String agent, String runId, long nowNs) {
-        Map<String, Backoff> backoffs = Objects.requireNonNull(entries.get(agent)).backoffsByRun;
+        Map<String, Backoff> backoffs = getBackoffs(agent);
         Backoff last = backoffs.getOrDefault(runId, new Backoff(0, nowNs));
         if (nowNs >= last.endNs()) {
             long durationNs = leaseTimeoutNs << Math.min(last.failureCount(), MAX_BACKOFF_SHIFT);
@@ -118,13 +126,15 @@ final class AgentTable {
     }
 
     void recordSeal(String agent, String runId) {
-        Objects.requireNonNull(entries.get(agent))
-                .backoffsByRun
-                .computeIfPresent(runId, (_, last) -> new Backoff(0, last.endNs()));
+        getBackoffs(agent).computeIfPresent(runId, (_, last) -> new Backoff(0, last.endNs()));
     }
 
     void retainBackoffs(Predicate<String> isRunUnfinished) {
-        entries.values().forEach(entry -> entry.backoffsByRun.keySet().removeIf(isRunUnfinished.negate()));
+        backoffsByAgent.values().forEach(backoffs -> backoffs.keySet().removeIf(isRunUnfinished.negate()));
+    }
+
+    private Map<String, Backoff> getBackoffs(String agent) {
+        return backoffsByAgent.computeIfAbsent(agent, _ -> new HashMap<>());
     }
 
     /** Counts the agents whose first reply is still expected. */
@@ -141,15 +151,17 @@ final class AgentTable {
         entries.forEach((agent, entry) -> {
             SyncReply reply = entry.reply;
             if (reply != null && reply.capacity().slotCount() > 0) {
-                Set<String> excludedRunIds = new HashSet<>(entry.backoffsByRun.keySet());
+                Set<String> excludedRunIds = new HashSet<>(getBackoffs(agent).keySet());
                 excludedRunIds.removeIf(runId -> nowNs
-                        >= Objects.requireNonNull(entry.backoffsByRun.get(runId))
-                                .endNs());
+                        >= Objects.requireNonNull(getBackoffs(agent).get(runId)).endNs());
                 machines.add(new Machine(
                         new TaskMember(agent, reply.incarnation()),
                         reply.capacity(),
                         !entry.hasFailedCall && nowNs - entry.lastContactNs <= MAX_REPLY_AGE_NS,
-                        excludedRunIds));
+                        excludedRunIds,
+                        getBackoffs(agent).entrySet().stream()
+                                .collect(Collectors.toMap(
+                                        Map.Entry::getKey, run -> run.getValue().failureCount()))));
             }
         });
         machines.stream().findFirst().stream()

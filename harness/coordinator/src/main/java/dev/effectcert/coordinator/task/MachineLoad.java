@@ -33,6 +33,10 @@ final class MachineLoad {
         return !machine.excludedRunIds().contains(run.runId());
     }
 
+    int countFailures(ScheduledRun run) {
+        return machine.failureCountsByRun().getOrDefault(run.runId(), 0);
+    }
+
     int countFreeSlots(ScheduledRun run) {
         boolean isPaused = loadingRuns.stream().anyMatch(loading -> switch (loading.loadPolicy()) {
             case AFTER_CELLS -> false;

@@ -156,11 +156,15 @@ public final class TaskLoop {
     private TaskRecord advanceTask(TaskRecord task) {
         ScheduledRun run = table.getRun(task.id());
         TaskDriver driver = getDriver(task);
-        Optional<String> loss = task.members().stream()
-                .flatMap(member -> agents.describeLoss(member).stream())
-                .findFirst();
-        if (loss.isPresent()) {
-            return task.withFailure(new Progress.Failure(Progress.Failure.Kind.HARNESS, loss.get()));
+        List<String> losses = new ArrayList<>();
+        for (TaskMember member : task.members()) {
+            agents.describeLoss(member).ifPresent(loss -> {
+                agents.recordFailure(member.agent(), run.runId(), activeNs);
+                losses.add(loss);
+            });
+        }
+        if (!losses.isEmpty()) {
+            return task.withFailure(new Progress.Failure(Progress.Failure.Kind.HARNESS, losses.getFirst()));
         }
         // Any stall is on record after leaseTimeout, and a profile's window must not keep an aborted run on its agents.
         return run.isAborted() && driver.hasNothingToProve(task, leaseTimeout)

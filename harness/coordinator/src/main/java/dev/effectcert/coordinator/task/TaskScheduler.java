@@ -161,13 +161,7 @@ final class TaskScheduler {
                         .filter(load -> load.acceptsRun(run))
                         .toList();
                 int minCount = Math.max(1, Math.min(item.machineCount(), machines.size() + pendingAgentCount));
-                Optional<List<MachineLoad>> selected = HostPlacement.selectMachines(
-                        run.groupSizes(),
-                        minCount,
-                        machines.stream()
-                                .filter(load -> load.machine.isResponding() && load.hasRoomForMainTask())
-                                .toList(),
-                        MachineLoad::countFreeHosts);
+                Optional<List<MachineLoad>> selected = selectMachines(run, minCount, machines);
                 if (selected.isPresent()) {
                     List<TaskMember> members = selected.get().stream()
                             .map(load -> load.machine.member())
@@ -183,6 +177,27 @@ final class TaskScheduler {
                 }
             }
         }
+    }
+
+    /** The loss of one member fails the others too, so only their counts of failures show which agent to avoid. */
+    private static Optional<List<MachineLoad>> selectMachines(
+            ScheduledRun run, int minCount, List<MachineLoad> machines) {
+        List<MachineLoad> candidates = machines.stream()
+                .filter(load -> load.machine.isResponding() && load.hasRoomForMainTask())
+                .toList();
+        return candidates.stream()
+                .map(load -> load.countFailures(run))
+                .distinct()
+                .sorted()
+                .map(maxFailureCount -> HostPlacement.selectMachines(
+                        run.groupSizes(),
+                        minCount,
+                        candidates.stream()
+                                .filter(load -> load.countFailures(run) <= maxFailureCount)
+                                .toList(),
+                        MachineLoad::countFreeHosts))
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     private void placeCellItems(List<RunDemand> remaining) {

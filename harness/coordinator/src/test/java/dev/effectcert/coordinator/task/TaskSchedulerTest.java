@@ -10,6 +10,7 @@ import dev.effectcert.evidence.Phase;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -105,6 +106,22 @@ class TaskSchedulerTest {
                 .allMatch(task -> task.state() == TaskRecord.State.WORKING && !task.hasRunningItem());
     }
 
+    @Test
+    void shouldGiveMainWorkToTheAgentsThatHaveFailedItLeast() {
+        addRun("run", "red", ScheduledRun.LoadPolicy.EXCLUSIVE, new WorkItem("main", 2));
+        var _ = table.takeChanges();
+        List<AgentTable.Machine> machines = Stream.of(2, 0, 1)
+                .map(count -> new AgentTable.Machine(
+                        new TaskMember("failed-" + count, 1), capacity, true, Set.of(), Map.of("run", count)))
+                .toList();
+
+        new TaskScheduler(table, machines, 0, _ -> OptionalInt.empty()).scheduleItems();
+
+        assertThat(table.listUnjudgedTasks().getFirst().members())
+                .extracting(TaskMember::agent)
+                .containsExactly("failed-0", "failed-1");
+    }
+
     private void addRun(String runId, String team, ScheduledRun.LoadPolicy policy, WorkItem... mainItems) {
         List<WorkItem> items = Stream.concat(
                         Stream.of(mainItems),
@@ -118,7 +135,7 @@ class TaskSchedulerTest {
         var _ = table.takeChanges();
         TaskScheduler scheduler = new TaskScheduler(
                 table,
-                List.of(new AgentTable.Machine(AGENT, capacity, isResponding, Set.of())),
+                List.of(new AgentTable.Machine(AGENT, capacity, isResponding, Set.of(), Map.of())),
                 0,
                 _ -> OptionalInt.of(finishedPhaseCount));
         scheduler.scheduleItems();

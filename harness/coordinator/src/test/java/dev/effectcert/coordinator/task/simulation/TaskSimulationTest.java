@@ -3,6 +3,7 @@ package dev.effectcert.coordinator.task.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.coordinator.task.TaskRecord;
+import dev.effectcert.verdict.Outcome;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,6 +100,22 @@ class TaskSimulationTest {
                 assertThat(simulation.listTasks()).as("fault at %d s", second).allMatch(TaskRecord::hasCompleteSeal);
             }
         }
+    }
+
+    @Test
+    void shouldChangeNoOutcomeIfOneAgentKeepsRestarting() {
+        Simulation simulation = new Simulation(1, 2, null);
+        simulation.addRun(createCorrectEngine("only", 1, 10), "red", 5 * SECOND_NS);
+        SimulatedAgent crashing = simulation.agents.get("agent-0");
+        for (int second = 4; second < 300; second += 4) {
+            simulation.world.scheduleAction(second * SECOND_NS, () -> {
+                crashing.killProcess();
+                crashing.startProcess("agent-0");
+            });
+        }
+
+        assertThat(simulation.runToEnd()).isEmpty();
+        assertThat(simulation.registry.runs.get("only").outcome()).isEqualTo(Outcome.PASS);
     }
 
     @Test
