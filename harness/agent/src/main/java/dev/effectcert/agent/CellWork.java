@@ -127,8 +127,9 @@ final class CellWork implements TaskWork {
         // An upgrade cannot run on an ordinary cell.
         isSpecial = (job.experiment().hasUpgrade() || losses.isKindAvailable(job.getCellKind()))
                 && cell.enableKindOf(job, workspace::findPowerLossFailure);
-        if (!runner.startCell() && isSpecial) {
-            losses.markKindUnavailable(job.getCellKind());
+        boolean isStarted = runner.startCell();
+        if (isSpecial) {
+            losses.recordStart(job.getCellKind(), isStarted);
         }
     }
 }

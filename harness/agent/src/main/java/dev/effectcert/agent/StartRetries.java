@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
  *
  * @param buildCheck throws if a file of the build is missing
  * @param outageTimeout limits the wait for the end of a stall
+ * @param minRoundCount how many rounds a start gets even without a stall
  */
 record StartRetries(
         LongSupplier clockNs,
@@ -21,7 +22,8 @@ record StartRetries(
         Runnable buildCheck,
         Consumer<StartFailed> recorder,
         Duration stallThreshold,
-        Duration outageTimeout)
+        Duration outageTimeout,
+        int minRoundCount)
         implements StartPolicy {
     static final int MAX_ROUND_COUNT = 3;
 
@@ -35,7 +37,7 @@ record StartRetries(
             } catch (EngineStartException e) {
                 buildCheck.run();
                 awaitEndOfStalls();
-                if (lastStallNs.getAsLong() < startNs || round == MAX_ROUND_COUNT) {
+                if ((lastStallNs.getAsLong() < startNs && round >= minRoundCount) || round == MAX_ROUND_COUNT) {
                     // The judge compares this period with the stalls, also those of other agents.
                     recorder.accept(new StartFailed(clockNs.getAsLong() - startNs));
                     throw e;

@@ -93,7 +93,10 @@ final class TaskSession implements AutoCloseable {
                     build::requireFiles,
                     gateway.getRecorder()::recordEvent,
                     plan.getStallThreshold(),
-                    assignment.outageTimeout());
+                    assignment.outageTimeout(),
+                    // No fresh cell follows a special one that does not start, since its kind is then taken for the
+                    // cause.
+                    order.items().getFirst().isOrdinary() ? 1 : 2);
             context = new RunContext(share, plan, gateway, tasks, workspace.getVertx(), startPolicy);
             work = workFactory.apply(context, hooks);
         } catch (RuntimeException e) {

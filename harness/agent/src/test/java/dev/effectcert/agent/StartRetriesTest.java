@@ -17,6 +17,7 @@ class StartRetriesTest {
     private long nowNs = 1000;
     private long stallEndNs;
     private int stopCount;
+    private int minRoundCount = 1;
     private Runnable buildCheck = () -> {};
 
     @Test
@@ -25,6 +26,16 @@ class StartRetriesTest {
 
         assertThat(roundStartsNs).hasSize(1);
         assertThat(events).containsExactly(new StartFailed(12));
+    }
+
+    @Test
+    void shouldGiveTheMinimumOfRoundsWithoutAStall() {
+        minRoundCount = 2;
+
+        runStart(nowNs + 1);
+
+        assertThat(roundStartsNs).hasSize(2);
+        assertThat(events).isEmpty();
     }
 
     @Test
@@ -75,7 +86,8 @@ class StartRetriesTest {
                 buildCheck,
                 events::add,
                 Duration.ofNanos(1),
-                Duration.ofNanos(100));
+                Duration.ofNanos(100),
+                minRoundCount);
         policy.runStart(
                 () -> {
                     roundStartsNs.add(nowNs);

@@ -1,8 +1,8 @@
 package dev.effectcert.experiment.cell;
 
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Counts the cells of one run that its engine has lost on this agent. Each costs a recovery deadline and a start, so an engine that
@@ -11,7 +11,7 @@ import java.util.Set;
 public final class CellLosses {
     private static final int MIN_LOSSES_TO_GIVE_UP = 8;
 
-    private final Set<String> unavailableKinds = new HashSet<>();
+    private final Map<String, Boolean> hasStartedByKind = new HashMap<>();
     private int lossCount;
     private int reuseCount;
 
@@ -30,12 +30,12 @@ public final class CellLosses {
                 : Optional.empty();
     }
 
-    /** The jobs of {@code kind} then run on ordinary cells, which record why they are inapplicable. */
-    public synchronized void markKindUnavailable(String kind) {
-        unavailableKinds.add(kind);
+    public synchronized void recordStart(String kind, boolean isStarted) {
+        hasStartedByKind.merge(kind, isStarted, Boolean::logicalOr);
     }
 
+    /** Returns false if cells of {@code kind} have only failed to start. Its jobs then run on ordinary cells, which record why. */
     public synchronized boolean isKindAvailable(String kind) {
-        return !unavailableKinds.contains(kind);
+        return hasStartedByKind.getOrDefault(kind, true);
     }
 }
