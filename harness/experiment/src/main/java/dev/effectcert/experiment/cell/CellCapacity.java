@@ -176,7 +176,7 @@ public final class CellCapacity {
         meanSlowdown += LOAD_SMOOTHING_FACTOR * (slowdown - meanSlowdown);
         int busyCount = countBusyCells();
         busyLimit = Math.clamp(
-                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) ? (long) busyCount + getMaxStartingCount() : 0,
+                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB * meanSlowdown) ? (long) busyCount + getMaxStartingCount() : 0,
                 Math.min(getMinBusyCount(), maxCellCount),
                 maxCellCount);
         return new Offer(
@@ -240,7 +240,7 @@ public final class CellCapacity {
     private double computeLoadLimit(double idleShare) {
         double sizeFactor =
                 mainTasks.isEmpty() ? Math.min(1, Math.sqrt(IDLE_SHARE_CORE_COUNT / machine.getCoreCount())) : 1;
-        return 1 - idleShare * sizeFactor * meanSlowdown;
+        return 1 - idleShare * sizeFactor;
     }
 
     private int getMaxStartingCount() {
