@@ -1,7 +1,6 @@
 package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.Phase;
-import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -37,10 +36,9 @@ final class QuietTracker {
     private record Subject(int cell, Object key) {}
 
     private final long canaryLapseNs;
-    // Quiet accrues only while both are empty, apart from the entries of stopped cells.
+    // Quiet accrues only while both are empty.
     private final Set<Subject> unreadyProcesses = new HashSet<>();
     private final Set<Subject> activeFaults = new HashSet<>();
-    private final Set<Integer> stoppedCells = new HashSet<>();
     /** The harness's own jump of the clocks can hang a correct host. */
     private final Set<Integer> jumpedCells = new HashSet<>();
 
@@ -88,7 +86,6 @@ final class QuietTracker {
             case FaultStarted started -> activeFaults.add(new Subject(cell, started.fault()));
             case FaultHealed healed -> activeFaults.remove(new Subject(cell, healed.fault()));
             case FaultSkipped skipped -> activeFaults.remove(new Subject(cell, skipped.fault()));
-            case CellStopped _ -> stoppedCells.add(cell);
             case ExperimentStarted started when started.experiment().hasClockJump() -> jumpedCells.add(cell);
             case PhaseStarted started -> {
                 isQuietPhase = started.phase() == Phase.QUIET;
@@ -116,8 +113,8 @@ final class QuietTracker {
     }
 
     long getAccruedNs(long nowNs) {
-        boolean isEngineReady = isPastDrainDeadline || areAllStopped(unreadyProcesses);
-        return isQuietPhase && isEngineReady && areAllStopped(activeFaults) && !hasCanaryLapsed(nowNs)
+        boolean isEngineReady = isPastDrainDeadline || unreadyProcesses.isEmpty();
+        return isQuietPhase && isEngineReady && activeFaults.isEmpty() && !hasCanaryLapsed(nowNs)
                 ? nowNs - quietStartNs
                 : 0;
     }
@@ -142,10 +139,6 @@ final class QuietTracker {
         quietStartNs += Math.min(durationNs, endNs - deductedUntilNs);
         deductedUntilNs = endNs;
         isQuietDelayed = true;
-    }
-
-    private boolean areAllStopped(Set<Subject> subjects) {
-        return subjects.stream().allMatch(subject -> stoppedCells.contains(subject.cell()));
     }
 
     private boolean hasCanaryLapsed(long nowNs) {

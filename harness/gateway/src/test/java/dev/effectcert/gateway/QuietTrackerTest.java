@@ -3,7 +3,6 @@ package dev.effectcert.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.Phase;
-import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.AbortedRequest;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
@@ -133,13 +132,11 @@ class QuietTrackerTest {
 
     @ParameterizedTest
     @MethodSource("listInterruptions")
-    void shouldAccrueNothingDuringInterruptionOfCellUntilItIsStopped(Event start) {
+    void shouldAccrueNothingDuringInterruptionOfCell(Event start, Event end) {
         tracker.observeEvent(new InCell(4, start), 100);
-        List.of(new HostReady(HOST), new ServiceReady("store"), new FaultHealed(1), new CellStopped("cause"))
-                .forEach(end -> tracker.observeEvent(new InCell(5, end), 150));
         assertThat(tracker.getAccruedNs(200)).isZero();
 
-        tracker.observeEvent(new InCell(4, new CellStopped("cause")), 300);
+        tracker.observeEvent(new InCell(4, end), 300);
         tracker.observeEvent(new InCell(4, GatewayFixture.createAttempt("a")), 320);
         assertThat(tracker.getAccruedNs(350)).isEqualTo(30);
     }
