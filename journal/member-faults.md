@@ -59,7 +59,7 @@ Shortening that sequence would tune it to one store's delay. A new sequence cras
 | Reuse a cell once its links are the same up to the members' names | A store that limits its failovers would pass the later experiments without one |
 | **Retire a cell if a further member serves, or a link stays closed** | Chosen |
 
-On Sentinel this retired 34 cells. The Sentinels' logs show `+switch-master` in 33 of them, and in no other cell. Before cells sealed by themselves, 45 idle BullMQ cells took three cores, and the last experiments ran one at a time.
+On Sentinel this retired 34 cells. The Sentinels' logs show `+switch-master` in 33 of them, and in no other cell. On `pushing-server`, which has no failover, it retired 49, since its members share the work and close idle connections. So the verdict calls them possible failovers. Before cells sealed by themselves, 45 idle BullMQ cells took three cores, and the last experiments ran one at a time.
 A crash of all services can cause a failover too, so it gets the same check.
 
 A cell repeats its own erased faults before it seals, and one that had failed over did not. The correct `replicated` was `runner_blocked` for it. Repeating them there is not enough: a message such as `WAIT`

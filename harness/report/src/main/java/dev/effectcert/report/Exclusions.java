@@ -121,9 +121,9 @@ final class Exclusions {
                             : "A race of the members: no two were seen to work on one workflow together. The proven races were between the hosts' submissions.");
         }
         if (manifest.hasSeveralMembers()) {
-            if (experiments == null || experiments.failovers() == null) {
+            if (experiments == null || experiments.possibleFailovers() == null) {
                 exclusions.add(
-                        "Proof of a failover: in no cell did a further member begin to serve, or a link between members end.");
+                        "A failover: in no cell did a further member begin to serve, or a link between members end.");
             }
             exclusions.add(
                     "Faults of two members at once, a second failover, one that takes over a minute or needs an operator, and a change of the membership.");

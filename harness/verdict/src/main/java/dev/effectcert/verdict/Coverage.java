@@ -63,7 +63,7 @@ public record Coverage(
      * @param workflowHidden whether no message of a traced workflow contained its id
      * @param dispatchDiffers whether a dispatched claim sent a request that no traced claim did
      * @param drainUntested true if each host that was stopped gracefully at a gate exited before the gate opened, or else null
-     * @param failovers the cells in which the members changed their roles after a fault; null if there is none
+     * @param possibleFailovers the cells in which a further member served after a fault, or a link between members stayed closed; null if there is none
      * @param powerLoss null if the run planned none
      */
     public record Experiments(
@@ -80,7 +80,7 @@ public record Coverage(
             boolean dispatchDiffers,
             @Nullable Boolean drainUntested,
             List<ClockFault> clockFaults,
-            @Nullable Integer failovers,
+            @Nullable Integer possibleFailovers,
             @Nullable PowerLoss powerLoss) {}
 
     /**

@@ -31,7 +31,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
-import dev.effectcert.evidence.event.MemberEvent.FailoverObserved;
+import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.Sender;
@@ -92,9 +92,10 @@ class ExperimentJudgeTest {
     @Test
     void shouldCountTheCellsThatHaveFailedOver() {
         stopHost(/* exitsAtGate= */ true);
-        cell.addEvents(new FailoverObserved());
+        cell.addEvents(new FailoverSuspected());
 
-        assertThat(history.judgeRun().coverage().experiments().failovers()).isEqualTo(1);
+        assertThat(history.judgeRun().coverage().experiments().possibleFailovers())
+                .isEqualTo(1);
     }
 
     /** An engine with a broken drain leaves these records if its adapter never calls it, and so does a crash-only engine. */

@@ -12,5 +12,5 @@ public sealed interface MemberEvent extends Event {
     record MemberServed(NodeId client, NodeId member, int workflow) implements MemberEvent {}
 
     /** After a fault of a member, a cell's members had other links or clients than before. It takes no further job. */
-    record FailoverObserved() implements MemberEvent {}
+    record FailoverSuspected() implements MemberEvent {}
 }

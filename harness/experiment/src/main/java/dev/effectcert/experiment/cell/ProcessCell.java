@@ -6,7 +6,7 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.CellEvent.CellStarted;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
-import dev.effectcert.evidence.event.MemberEvent.FailoverObserved;
+import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.Sender;
@@ -176,7 +176,7 @@ final class ProcessCell implements Cell, AutoCloseable {
                 .filter(detector -> detector.detectFailover(deadline))
                 .isPresent();
         if (hasFailedOver) {
-            getRecorder().recordEvent(new FailoverObserved());
+            getRecorder().recordEvent(new FailoverSuspected());
         }
         return hasFailedOver;
     }

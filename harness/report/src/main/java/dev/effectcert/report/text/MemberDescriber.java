@@ -2,7 +2,7 @@ package dev.effectcert.report.text;
 
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.MemberEvent;
-import dev.effectcert.evidence.event.MemberEvent.FailoverObserved;
+import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.NodeId;
@@ -30,9 +30,12 @@ final class MemberDescriber {
                         client.namesHost()
                                 ? "its link to %s began to carry the workflow's id".formatted(formatNode(member))
                                 : "%s sent the workflow's id to %s".formatted(formatNode(client), formatNode(member)));
-            case FailoverObserved _ ->
+            case FailoverSuspected _ ->
                 new EventText(
-                        List.of(StepEvent.SERVICES), Kind.NEUTRAL, "failover", "the members have changed their roles");
+                        List.of(StepEvent.SERVICES),
+                        Kind.NEUTRAL,
+                        "failover",
+                        "the members may have changed their roles");
         };
     }
 

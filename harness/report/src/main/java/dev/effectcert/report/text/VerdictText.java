@@ -85,7 +85,9 @@ public final class VerdictText {
                                 Formats.formatCount(experiments.optionalNotLanded()),
                                 Formats.formatQuantity(experiments.discardedAttempts(), "attempt"),
                                 Formats.formatQuantity(experiments.cells(), "cell"))
-                + (experiments.failovers() == null ? "" : ", of which " + experiments.failovers() + " failed over")
+                + (experiments.possibleFailovers() == null
+                        ? ""
+                        : ", of which " + experiments.possibleFailovers() + " may have failed over")
                 + describeMissingPowerLoss(experiments.powerLoss());
     }
 

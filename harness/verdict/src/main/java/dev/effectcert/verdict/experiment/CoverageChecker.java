@@ -8,7 +8,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
-import dev.effectcert.evidence.event.MemberEvent.FailoverObserved;
+import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.ProfileStrength;
@@ -289,8 +289,8 @@ final class CoverageChecker {
                 traces.stream().anyMatch(Trace::dispatchDiffers),
                 DrainCoverage.isDrainUntested(results) ? true : null,
                 ClockCoverage.listClockFaults(results),
-                eventsByType.containsKey(FailoverObserved.class)
-                        ? listEvents(FailoverObserved.class).size()
+                eventsByType.containsKey(FailoverSuspected.class)
+                        ? listEvents(FailoverSuspected.class).size()
                         : null,
                 PowerLossCoverage.countExperiments(results));
     }
