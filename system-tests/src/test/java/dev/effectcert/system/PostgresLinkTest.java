@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.GateEntered;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.LinkEvent.ClaimRaced;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
@@ -90,9 +91,18 @@ class PostgresLinkTest {
 
         // Filling the server can take most of a lease, and a refusal that late may not cover the broken engine's
         // repeat.
+        // Nor does a failed request cover an early rerun by the owner itself, which wins the poll by chance.
+        boolean isRerunByOwner = listEvents(GateEntered.class).stream()
+                        .filter(entry -> entry.step() == 0)
+                        .map(GateEntered::sender)
+                        .distinct()
+                        .count()
+                == 1;
+        boolean mayFail = options.equals("refused-login no-renewals")
+                || (options.equals("fatal-error no-renewals") && isRerunByOwner);
         assertThat(verdict.getResult(Requirement.SINGLE_EFFECT).reason())
                 .as(verdict.summary())
-                .isIn(expected, options.equals("refused-login no-renewals") ? Reason.UNJUSTIFIED_REPEAT : expected);
+                .isIn(expected, mayFail ? Reason.UNJUSTIFIED_REPEAT : expected);
         assertThat(listEvents(ConnectionEnded.class))
                 .filteredOn(end -> end.initiator() == Initiator.TARGET)
                 .matches(ends -> ends.isEmpty() == (failedRequest == null))
