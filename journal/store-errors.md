@@ -49,6 +49,10 @@ Checked against PostgreSQL with psycopg 3, and against Redis with redis-py:
 | Engine | Outcome | Required experiments that landed | Avoidable repeats |
 |---|---|---|---|
 | `swallowed-ack-error-reconnecting` | fail | 46 of 46 | |
+| `swallowed-ack-error` | fail | Stopped at the first violation | |
+| Their base | pass | 46 of 46 | 0 |
+| The base of `rerun-after-deadlock` | pass | 42 of 42 | 0 |
+| Temporal | pass | 43 of 43 | 0 |
 | `rerun-after-deadlock` | pass | 42 of 42 | 10 |
 | pg-boss | pass | 42 of 42 | 17 |
 | BullMQ | pass | 42 of 42 | 13 |

@@ -24,3 +24,19 @@ Images are refused, since a local sandbox has only one build's directory.
 ## Results
 
 Upgraded from its previous release, `renamed-lease-key` fails in 4 of the 8 experiments: those with a slow step beside a rival of the other release, in both directions. Its base passes all 8.
+
+The reference engine, `session-lock` and `at-most-once` pass an upgrade from themselves.
+
+## A manifest that upgrades each host at its restart
+
+`renamed-lease-key-upgrading-base` emulates the upgrade within one build, and was `blocked`: in a 15% sample of `thorough`, 34 of 153 required experiments never reached their message.
+Its two releases have different Lua scripts, and a script's hash is part of a request's shape. The traces ran on first processes, and nearly every cell soon had only restarted ones.
+
+| Option | Result |
+|---|---|
+| Take a message that never comes for inapplicable | The engine would pass with no fault at any message. Rejected |
+| Match any script hash | All operations of a step become one point. Rejected |
+| Repeat each missed experiment on a new cell | About 300 more cells under `thorough`, and wrong whenever a trace ran on restarted hosts. Not built |
+| **Trace on restarted hosts, and restart first processes after a required message was missed** | Chosen: 177 of 177 land, and 16 attempts are discarded in place of 428. The broken manifest still fails |
+
+It costs each tracing cell one restart of its hosts, which was not measured by itself. Messages that only a first process sends get no fault, which the manual lists.

@@ -166,7 +166,8 @@ final class ProcessCell implements Cell, AutoCloseable {
 
     /** Returns whether an exit could excuse a repeat of an unfinished workflow, or resume one that the engine has lost. */
     boolean isRestartBlocked() {
-        return workflows.hasUnfinishedWorkflow() && !listStaleHosts().isEmpty();
+        return workflows.hasUnfinishedWorkflow()
+                && !listStaleHosts(/* includesFirstIncarnations= */ false).isEmpty();
     }
 
     /** Blocks, and returns whether the faults of members since the last call have led to a failover. Follows a workflow. */
@@ -181,18 +182,23 @@ final class ProcessCell implements Cell, AutoCloseable {
         return hasFailedOver;
     }
 
-    /** Blocks, and returns whether a host was restarted. Follows {@link #finishWorkflows}. */
-    boolean restartStaleHosts() {
-        List<Host> hosts = workflows.hasUnfinishedWorkflow() ? List.of() : listStaleHosts();
+    /**
+     * Blocks, and returns whether a host was restarted. Follows {@link #finishWorkflows}.
+     *
+     * @param includesFirstIncarnations whether the hosts that have never been restarted count as stale too
+     */
+    boolean restartStaleHosts(boolean includesFirstIncarnations) {
+        List<Host> hosts = workflows.hasUnfinishedWorkflow() ? List.of() : listStaleHosts(includesFirstIncarnations);
         faults.restartHosts(hosts);
         return !hosts.isEmpty();
     }
 
-    private List<Host> listStaleHosts() {
+    private List<Host> listStaleHosts(boolean includesFirstIncarnations) {
         Set<Sender> senders = StaleIncarnations.findSenders(listRecords(), getStallThreshold());
         List<Host> hosts = List.copyOf(deployment.getHosts());
         List<Host> staleHosts = hosts.stream()
-                .filter(host -> senders.contains(host.getSender()))
+                .filter(host -> senders.contains(host.getSender())
+                        || (includesFirstIncarnations && host.getSender().incarnation() == 1))
                 .toList();
         // The exit of a host would end idle connections of its peers.
         return !staleHosts.isEmpty() && getManifest().capabilities().contains(Capability.PEER_LINKS)

@@ -124,7 +124,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             Optional<Trace> trace = callInCell(Optional.empty(), () -> traceExperiment(job.experiment()));
             return new JobResult(job, trace.isPresent() ? Status.LANDED : Status.UNFINISHED, trace.orElse(null));
         }
-        Status status = callInCell(Status.UNFINISHED, () -> runExperiment(job.experiment()));
+        Status status = callInCell(Status.UNFINISHED, () -> runExperiment(job));
         return new JobResult(job, status, null);
     }
 
@@ -171,27 +171,38 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     /** The restart waits until a job needs it, so that the hosts of a cell's last experiment keep running. */
-    private void restartStaleHosts() {
-        if (cell.restartStaleHosts()) {
+    private void restartStaleHosts(boolean includesFirstIncarnations) {
+        if (cell.restartStaleHosts(includesFirstIncarnations)) {
             // A lease that the old process held must not delay the experiment's workflow.
             cleanCell();
         }
     }
 
+    /** A host's first process may send other messages than later ones. Only the latter can be brought about on every cell. */
     private Optional<Trace> traceExperiment(Experiment base) {
-        restartStaleHosts();
+        explorer.ensureIdleBaseline(/* precedesTrace= */ true);
+        restartStaleHosts(/* includesFirstIncarnations= */ true);
         Optional<Trace> trace = explorer.traceExperiment(base);
         cleanCell();
         return trace;
     }
 
-    private Status runExperiment(Experiment experiment) {
+    private boolean hasMissedMessage(Experiment experiment) {
+        return experiment.injections().stream()
+                        .anyMatch(injection -> injection.point().kind().isMessage())
+                && listAttempts().stream()
+                        .anyMatch(attempt -> attempt.experiment().equals(experiment)
+                                && attempt.status() == Status.POINT_NOT_REACHED);
+    }
+
+    private Status runExperiment(Job job) {
+        Experiment experiment = job.experiment();
         if (experiment.hasPowerLoss() && powerLossFailure != null) {
             skipPowerLoss(experiment, powerLossFailure);
         } else if (canShiftClocks && experiment.hasClockJump()) {
             runFinalExperiment(experiment);
         } else {
-            restartStaleHosts();
+            restartStaleHosts(/* includesFirstIncarnations= */ job.required() && hasMissedMessage(experiment));
             cell.syncDisks();
             explorer.runExperiment(experiment);
             cleanCell();
@@ -218,7 +229,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         if (!hasRunControls) {
             cleanCell();
         }
-        restartStaleHosts();
+        restartStaleHosts(/* includesFirstIncarnations= */ false);
         explorer.runExperiment(experiment);
         cell.finishWorkflows();
         isClean = false;

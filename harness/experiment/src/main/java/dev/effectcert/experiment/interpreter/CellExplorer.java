@@ -109,12 +109,18 @@ public final class CellExplorer {
         return isClean;
     }
 
-    private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
+    /** Observes the idle traffic, unless the cell has done so. A trace needs the longer observation. */
+    public void ensureIdleBaseline(boolean precedesTrace) {
         if (needsIdleBaseline) {
             observeMessages(idleTraffic::addIdleMessage);
-            Waits.sleepFor(isTraced ? times.getExpiryTime() : times.getHeartbeatTime());
+            Waits.sleepFor(precedesTrace ? times.getExpiryTime() : times.getHeartbeatTime());
             needsIdleBaseline = false;
+            observeMessages(_ -> {});
         }
+    }
+
+    private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
+        ensureIdleBaseline(isTraced);
         if (needsClaimSearch && !isTraced && holdsRequest(experiment)) {
             needsClaimSearch = false;
             new ClaimSearch((requestIndex, holdsRequest) -> new ClaimRace(
