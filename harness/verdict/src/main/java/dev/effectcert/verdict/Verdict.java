@@ -95,7 +95,7 @@ public record Verdict(
         public record Shares(double fail, double blocked, double pass) {}
     }
 
-    /** The stalls of the harness itself: of its agents, and of their waits for the witness. */
+    /** The stalls of the harness's agents, and their waits for the witness, in the task that they delayed most. {@code longestMs} is that of all tasks. */
     public record LabStalls(int count, long totalMs, long longestMs) {}
 
     /**

@@ -150,6 +150,16 @@ class SealedCellTest {
     }
 
     @Test
+    void shouldCountAStallThatSeveralTasksRecordOnce() {
+        run.addPassingCell().addPassingCell();
+        for (int task = 0; task < 3; task++) {
+            run.getTask(task).addEvents(30_000, 0, new AgentStalled(MILLISECONDS.toNanos(900)));
+        }
+
+        assertThat(run.judgeRun().labStalls()).isEqualTo(new Verdict.LabStalls(1, 900, 900));
+    }
+
+    @Test
     void shouldBlockEveryRowIfACellExceedsALimit() {
         startSingle(run.addCell()).addAgentEvents(new LimitExceeded("memory", "9 GiB"));
         run.loseTask(1, 5000);

@@ -102,7 +102,7 @@ public final class VerdictText {
     public static String describeStalls(Verdict.LabStalls stalls) {
         return stalls.count() == 0
                 ? "None"
-                : "%s, for %s ms in total; the longest took %s ms"
+                : "%s, for %s ms in total in one deployment; the longest took %s ms"
                         .formatted(
                                 Formats.formatCount(stalls.count()),
                                 Formats.formatCount(stalls.totalMs()),

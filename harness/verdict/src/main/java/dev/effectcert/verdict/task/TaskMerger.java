@@ -228,15 +228,17 @@ public final class TaskMerger {
                                 .sum());
     }
 
+    /** Tasks on one machine record the same stall on different clocks, so a sum would count it once for each. */
     private Verdict.LabStalls countStalls() {
-        return tasks.stream()
-                .map(JudgedTask::getLabStalls)
-                .reduce(
-                        new Verdict.LabStalls(0, 0, 0),
-                        (first, second) -> new Verdict.LabStalls(
-                                first.count() + second.count(),
-                                first.totalMs() + second.totalMs(),
-                                Math.max(first.longestMs(), second.longestMs())));
+        List<Verdict.LabStalls> stalls =
+                tasks.stream().map(JudgedTask::getLabStalls).toList();
+        Verdict.LabStalls worst = stalls.stream()
+                .max(Comparator.comparingLong(Verdict.LabStalls::totalMs))
+                .orElse(new Verdict.LabStalls(0, 0, 0));
+        return new Verdict.LabStalls(
+                worst.count(),
+                worst.totalMs(),
+                stalls.stream().mapToLong(Verdict.LabStalls::longestMs).max().orElse(0));
     }
 
     private Coverage.Tasks describeTasks() {
