@@ -16,10 +16,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Calls one agent. Every call blocks and is idempotent. It never retries, and throws the exceptions of {@link JsonClient}. */
 public record TaskClient(JsonClient client, Address address) {
+    private static final int MAX_CONCURRENT_DOWNLOADS = 16;
     private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
@@ -47,17 +49,22 @@ public record TaskClient(JsonClient client, Address address) {
     public void downloadLogs(String runId, Path directory) {
         Path root = directory.toAbsolutePath().normalize();
         LogListing logs = client.callEndpoint(address, TaskEndpoints.LIST_LOGS, runId, CALL_TIMEOUT);
-        logs.files().forEach((path, size) -> {
-            Path file = root.resolve(path).normalize();
-            if (!file.startsWith(root)) {
-                throw new IllegalStateException("agent " + address + " listed the log '" + path + "' outside " + root);
-            }
-            try {
-                downloadLog(runId, path, size, file);
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot write " + file, e);
-            }
-        });
+        // A full-size run has many thousands of small files, and each waits for two disks.
+        logs.files().entrySet().stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_DOWNLOADS, log -> {
+                    Path file = root.resolve(log.getKey()).normalize();
+                    if (!file.startsWith(root)) {
+                        throw new IllegalStateException(
+                                "agent " + address + " listed the log '" + log.getKey() + "' outside " + root);
+                    }
+                    try {
+                        downloadLog(runId, log.getKey(), log.getValue(), file);
+                        return file;
+                    } catch (IOException e) {
+                        throw new UncheckedIOException("cannot write " + file, e);
+                    }
+                }))
+                .forEach(_ -> {});
         if (!logs.omissions().isEmpty()) {
             throw new IncompleteLogsException(String.join("; ", logs.omissions()));
         }
