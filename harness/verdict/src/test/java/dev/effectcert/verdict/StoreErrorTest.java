@@ -88,6 +88,17 @@ class StoreErrorTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"100, false", "1500, true"})
+    void shouldEndTheHoldOfOneShapeSoonAfterItsLastRejection(long lastRejectionMs, boolean isExplained) {
+        StepScript script = scriptTakeover(scriptStep())
+                .addEvent(100, createRejection(A, null))
+                .addEvent(lastRejectionMs, createRejection(A, null))
+                .addEvent(3000, new RejectionsEnded(A, "UPDATE", TimeUnit.MILLISECONDS.toNanos(2900)));
+
+        script.assertRepeat(isExplained ? Reason.EXPLAINED_REPEAT : Reason.UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, UNDETERMINED_REPEAT", "true, UNJUSTIFIED_REPEAT"})
     void shouldDoubtALeaseOnlyIfTheStoreWasUnavailable(boolean isConflict, Reason expected) {
         scriptTakeover(scriptStep())

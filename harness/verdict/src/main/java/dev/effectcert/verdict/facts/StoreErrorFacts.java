@@ -13,6 +13,7 @@ import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
 import dev.effectcert.verdict.timeline.TimeRange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The transient errors with which the services, or the harness in their place, answered each host incarnation. */
 public final class StoreErrorFacts {
@@ -37,9 +39,8 @@ public final class StoreErrorFacts {
                 .forEach(error -> errors.addRecord(
                         error.event().sender(), new Recorded<>(error.id(), error.timeNs(), error.event())));
         for (Recorded<RejectionsEnded> record : log.listEvents(RejectionsEnded.class)) {
-            RejectionsEnded end = record.event();
-            getHostFacts(end.sender())
-                    .add(Fact.createMeasured(Kind.REJECTION_HOLD, end.sender(), record, end.durationNs()));
+            getHostFacts(record.event().sender())
+                    .add(createHold(record, plan.getManifest().timings().takeoverTimeout()));
         }
         if (plan.getManifest().hasConnectionOwnership()) {
             addDiscardedConnections(log, plan.getStallThreshold().toNanos());
@@ -119,6 +120,21 @@ public final class StoreErrorFacts {
 
     private static Fact createFact(Kind kind, Recorded<SingleError> error) {
         return Fact.createMeasured(kind, error.event().sender(), error, 0);
+    }
+
+    /** A shape that the host has ceased to send for longer than a renewal interval is not what keeps it from renewing. */
+    private Fact createHold(Recorded<RejectionsEnded> record, @Nullable Duration lease) {
+        RejectionsEnded end = record.event();
+        Fact hold = Fact.createMeasured(Kind.REJECTION_HOLD, end.sender(), record, end.durationNs());
+        if (end.request() == null || lease == null) {
+            return hold;
+        }
+        long lastRejectionNs = errors.streamRecords(end.sender(), hold.period())
+                .filter(error -> error.event() instanceof RequestRejected)
+                .mapToLong(Recorded::timeNs)
+                .reduce(hold.getStartNs(), Math::max);
+        long endNs = Math.min(hold.getEndNs(), lastRejectionNs + Tolerances.getRenewalIntervalNs(lease.toNanos()));
+        return hold.withPeriod(new TimeRange(hold.getStartNs(), endNs));
     }
 
     /** Many pools close a connection on which a request has failed, and so release what it owned. */
