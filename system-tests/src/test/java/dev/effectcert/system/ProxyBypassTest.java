@@ -26,9 +26,9 @@ class ProxyBypassTest {
             from pathlib import Path
 
             DATA = Path(os.environ["EFFECTCERT_DATA_DIRECTORY"])
-            NAME = "%s"
+            NAME, PORT = SETTINGS
             ADDRESSES = {
-                "port": (socket.AF_INET, ("127.0.0.1", %d)),
+                "port": (socket.AF_INET, ("127.0.0.1", PORT)),
                 "abstract socket": (socket.AF_UNIX, chr(0) + NAME),
                 "socket in /tmp": (socket.AF_UNIX, "/tmp/" + NAME),
                 "socket in /dev/shm": (socket.AF_UNIX, "/dev/shm/" + NAME),
@@ -131,7 +131,7 @@ class ProxyBypassTest {
     private void addBypasses() throws IOException {
         Path file = directory.resolve("build/engine.py");
         try (PortReservation port = PortReservation.reserve()) {
-            String bypasses = BYPASSES.formatted(getSocketName(), port.getPort());
+            String bypasses = "SETTINGS = '%s', %d\n".formatted(getSocketName(), port.getPort()) + BYPASSES;
             Files.writeString(file, Files.readString(file).replace("if __name__", bypasses));
         }
     }

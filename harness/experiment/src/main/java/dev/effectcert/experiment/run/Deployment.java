@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.run;
 
 import dev.effectcert.evidence.PreviousBuild;
+import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Topology;
@@ -164,7 +165,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         if (node != null) {
             proxy.openMemberLinks(member, node.namespace().getNetwork());
         }
-        return new Service(
+        Service service = new Service(
                 context.namePrefix(),
                 spec,
                 services,
@@ -172,6 +173,8 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
                 context.tasks(),
                 context.gateway().getRecorder(),
                 node);
+        recordPowerLosses(service, member);
+        return service;
     }
 
     private Host createHost(LinkProxy proxy, int index) {
@@ -179,7 +182,14 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         HostLinks links = node == null
                 ? proxy.openLinks(index)
                 : proxy.openLinks(index, node.namespace().getNetwork());
-        return new Host(index, context, launcher, links, services, topology, node, previousBuild);
+        Host host = new Host(index, context, launcher, links, services, topology, node, previousBuild);
+        recordPowerLosses(host, NodeId.ofHost(index));
+        return host;
+    }
+
+    private void recordPowerLosses(Supervisor process, NodeId node) {
+        process.setPowerLossListener(
+                droppedBytes -> context.gateway().getRecorder().recordEvent(new PowerLost(node, droppedBytes)));
     }
 
     /** Returns null if the processes share one network. */

@@ -6,12 +6,10 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.HostUpgraded;
-import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.monitor.HostMonitor;
 import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.gateway.GatewayListener;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Topology;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.HostSpec;
@@ -170,11 +168,6 @@ public final class Host extends Supervisor {
         Sender sender = new Sender(index, incarnation.getNumber());
         recorder.recordEvent(new HostReady(sender));
         monitor.startHealthChecks(incarnation, sender);
-    }
-
-    @Override
-    protected void onPowerLost(long droppedBytes) {
-        recorder.recordEvent(new PowerLost(NodeId.ofHost(index), droppedBytes));
     }
 
     @Override

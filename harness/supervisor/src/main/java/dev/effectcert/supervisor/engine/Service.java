@@ -4,8 +4,6 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
-import dev.effectcert.evidence.event.PowerEvent.PowerLost;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.BuiltInService;
 import dev.effectcert.protocol.manifest.ServiceSpec;
@@ -29,7 +27,6 @@ public final class Service extends Supervisor {
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final Duration READINESS_COMMAND_DELAY = Duration.ofMillis(100);
 
-    private final int index;
     private final String name;
     private final String processName;
     private final ServiceSpec spec;
@@ -59,8 +56,7 @@ public final class Service extends Supervisor {
             Recorder recorder,
             @Nullable IsolatedNode node) {
         super(launcher, tasks, spec.startTimeout(), earlierServices, node);
-        index = node == null ? 0 : node.index();
-        name = spec.formatMemberName(index);
+        name = spec.formatMemberName(node == null ? 0 : node.index());
         processName = namePrefix + "service-" + name;
         this.spec = spec;
         this.recorder = recorder;
@@ -157,11 +153,6 @@ public final class Service extends Supervisor {
     @Override
     protected void onReady(Incarnation incarnation) {
         recorder.recordEvent(new ServiceReady(getName()));
-    }
-
-    @Override
-    protected void onPowerLost(long droppedBytes) {
-        recorder.recordEvent(new PowerLost(NodeId.ofMember(spec.name(), index), droppedBytes));
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public abstract class Supervisor implements AutoCloseable {
     private final Semaphore reservation = new Semaphore(1);
     private final AtomicInteger unrequestedExitCount = new AtomicInteger();
     private volatile @Nullable Incarnation current;
+    private volatile LongConsumer powerLossListener = _ -> {};
     private volatile boolean shutDown;
 
     protected Supervisor(EngineLauncher launcher, TaskScope tasks, Duration startTimeout, List<Service> dependencies) {
@@ -80,8 +82,10 @@ public abstract class Supervisor implements AutoCloseable {
 
     protected abstract void onExit(int incarnation, int exitCode, boolean requested);
 
-    /** Follows {@link #onExit} after a crash on a volatile disk. */
-    protected void onPowerLost(long droppedBytes) {}
+    /** {@code listener} gets the number of dropped bytes after each crash on a volatile disk, once the exit is recorded. */
+    public void setPowerLossListener(LongConsumer listener) {
+        powerLossListener = listener;
+    }
 
     protected Duration getStartRetryDelay() {
         return START_RETRY_DELAY;
@@ -229,7 +233,7 @@ public abstract class Supervisor implements AutoCloseable {
         return launcher.findDisks()
                 .map(disks -> {
                     OptionalLong droppedBytes = disks.dropUnsyncedWrites(getProcessName());
-                    droppedBytes.ifPresent(this::onPowerLost);
+                    droppedBytes.ifPresent(powerLossListener);
                     return droppedBytes.isPresent();
                 })
                 .orElse(true);
