@@ -26,7 +26,8 @@ The observation is a second observer on the host's connection, and not a field o
 ## Where this differs from the design
 
 The design judges held links between all members as a fault of another member, which leaves only doubt. But a quorum store renews no lease during that hold, and its clients time out sooner than a lease,
-so a correct engine would be blocked. The hold is now a loss unless the workflow advanced during it, which shows that the store did not wait. This is by reasoning and scripted histories; no quorum store was run for it.
+so a correct engine would be blocked. The hold is now a loss unless the workflow advanced during it, which shows that the store did not wait. A second reading found that a takeover during the hold
+must count as such an advance, or a rival that reads leases from a lagging replica passes. Requiring a wait of the owner, as it proposed, would let noise make a pass. This is by reasoning and scripted histories; no quorum store was run for it.
 
 ## Wrong guesses
 
@@ -35,7 +36,7 @@ so a correct engine would be blocked. The hold is now a loss unless the workflow
 - **A stale primary is convicted by the completion.** Both variants were `blocked`. The repeating host had named the workflow before its completion, in the harness's own status request, so it might only have been slow.
   Of three hosts, only the one that neither owned nor reported the workflow is convicted. Dating the claim from the first message of the stale member would misjudge a load-balanced cluster.
   Two experiments now restart every host when the member returns, and a new process cannot have claimed earlier. Both variants then failed.
-- **A crash excuses until the member is back.** In a load, that covered every later step of a long workflow, on the new primary. It now ends when another member serves that host.
+- **A crash excuses until the member is back.** In a load, that covered every later step of a long workflow, on the new primary. It now ends when another member serves that host. The second reading found the same for a pause.
 - **Anchoring the load's faults at 35 to 80% puts them under load.** A load of 500 effects ended 2 s after the first. The load now waits halfway between two anchors until the earlier fault is healed.
 - **A failover at 80% costs only the steps in flight.** It leaves a stale pool in every host, and its anchor was a long workflow, which the load starts early. In a short load, 95% of the synthetic
   duplicates then gave `blocked`. It is now at 98%, on a short workflow.

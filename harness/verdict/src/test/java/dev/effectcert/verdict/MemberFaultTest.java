@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The service "store" has three members, of which the first serves host A. The service "locks" has one. */
 class MemberFaultTest {
@@ -105,10 +104,10 @@ class MemberFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void shouldLetACrashExcuseNoStepThatIsClaimedAfterTheFailover(boolean isSameService) {
+    @CsvSource({"CRASH, true", "CRASH, false", "PAUSE, true", "PARTITION, true"})
+    void shouldLetNoFaultExcuseAStepThatIsClaimedAfterTheFailover(Fault.Kind kind, boolean isSameService) {
         serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, -3000);
-        injectFault(Fault.Kind.CRASH, PRIMARY, -2500);
+        injectFault(kind, PRIMARY, -2500);
         serveWorkflow(NodeId.ofHost(A.host()), isSameService ? FOLLOWER : LOCKS, -1000);
 
         script.sendEffect(A, "first", 10).sendEffect(B, "second", 3000).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
@@ -144,6 +143,21 @@ class MemberFaultTest {
     void shouldExplainATakeoverByHeldLinksBetweenMembersIfTheWorkflowMadeNoProgress() {
         holdMemberLinks();
 
+        script.sendEffect(A, "first", 10).sendEffect(B, "second", END_MS + 50).assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldLetHeldLinksBetweenMembersExcuseNothingIfTheStoreGrantedTheSuccessorMeanwhile() {
+        holdMemberLinks();
+
+        repeatStep().assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldKeepTheWholeHoldForAnExecutionThatWasUnderWayAtTheFailover() {
+        injectFault(Fault.Kind.PAUSE, PRIMARY);
+        serveWorkflow(NodeId.ofHost(A.host()), FOLLOWER, 1500);
+
         repeatStep().assertRepeat(Reason.EXPLAINED_REPEAT);
     }
 
@@ -151,7 +165,10 @@ class MemberFaultTest {
     void shouldLetHeldLinksBetweenMembersExcuseNothingIfADependentStepBeganMeanwhile() {
         holdMemberLinks();
 
-        repeatStep().sendNeighbor(1, A, 100).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+        script.sendEffect(A, "first", 10)
+                .sendNeighbor(1, A, 100)
+                .sendEffect(B, "second", END_MS + 50)
+                .assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
     @Test

@@ -17,8 +17,9 @@ public record MemberFaultInjector(Deployment deployment, FaultLog log, TaskScope
     /** Chooses the target of {@code fault} by its role. {@code host} got the workflow at which it is anchored. */
     Optional<ActiveFault> injectLoadFault(Fault fault, int host) {
         Members members = deployment.getMembers();
+        // The crash of an unreplicated service would leave doubt about every host's pool for the rest of the load.
         Optional<NodeId> member = fault.role() == Fault.Role.STANDBY_MEMBER
-                ? members.chooseStandbyMember(fault.id())
+                ? members.chooseStandbyMember(fault.id(), fault.kind().endsProcess())
                 : Optional.of(members.chooseServingMember(host));
         if (member.isEmpty()) {
             log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);

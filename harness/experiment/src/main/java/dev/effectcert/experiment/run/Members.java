@@ -19,11 +19,17 @@ public record Members(List<NodeId> ids, MemberLinks links, MemberMonitor monitor
         return new Members(NodeId.listMembers(manifest), links, monitor);
     }
 
-    /** Returns one of the members that have served no workflow. Consecutive values of {@code ordinal} take them in turn. */
-    public Optional<NodeId> chooseStandbyMember(int ordinal) {
+    /**
+     * Returns one of the members that have served no workflow. Consecutive values of {@code ordinal} take them in turn.
+     *
+     * @param needsSibling whether its service must have another member
+     */
+    public Optional<NodeId> chooseStandbyMember(int ordinal, boolean needsSibling) {
         Set<NodeId> servingMembers = monitor.listServingMembers();
-        List<NodeId> standbyMembers =
-                ids.stream().filter(member -> !servingMembers.contains(member)).toList();
+        List<NodeId> standbyMembers = ids.stream()
+                .filter(member -> !servingMembers.contains(member))
+                .filter(member -> !needsSibling || ids.contains(new NodeId(member.service(), 1)))
+                .toList();
         // Without a visible id, any member may be serving.
         return servingMembers.isEmpty() || standbyMembers.isEmpty()
                 ? Optional.empty()

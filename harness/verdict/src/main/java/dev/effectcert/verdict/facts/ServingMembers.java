@@ -60,16 +60,16 @@ public final class ServingMembers {
     }
 
     /**
-     * Returns when, after {@code crashNs}, a replacement of {@code member} began to serve {@code host}, or infinity. That is another
+     * Returns when, after {@code faultNs}, a replacement of {@code member} began to serve {@code host}, or infinity. That is another
      * member of its service, or one that had never served that host.
      */
-    public long findReplacementNs(NodeId member, PlannedWorkflow workflow, int host, long crashNs) {
+    public long findReplacementNs(NodeId member, PlannedWorkflow workflow, int host, long faultNs) {
         return members.stream()
                 .filter(other -> !other.equals(member))
                 .filter(other -> Objects.equals(other.service(), member.service())
-                        || firstUsesNs.getOrDefault(encodeLink(host, other), 0L) > crashNs)
+                        || firstUsesNs.getOrDefault(encodeLink(host, other), 0L) > faultNs)
                 .mapToLong(other -> findFirstTimeNs(workflow, host, other))
-                .filter(timeNs -> timeNs > crashNs)
+                .filter(timeNs -> timeNs > faultNs)
                 .reduce(TimeRange.INFINITY_NS, Math::min);
     }
 

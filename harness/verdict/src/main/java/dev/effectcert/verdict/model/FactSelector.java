@@ -61,7 +61,7 @@ final class FactSelector {
         Consumer<Fact> selector = fact -> {
             if (fact.kind().hitsMembers()) {
                 memberFilter
-                        .selectFault(fact, executor, agent)
+                        .selectFault(fact, executor, agent, startNs)
                         .ifPresent(fault -> addFact(fault, agent, window, selected));
             } else if (fact.sender() == null || executor.equals(fact.sender())) {
                 addFact(

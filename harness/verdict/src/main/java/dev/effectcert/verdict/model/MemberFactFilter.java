@@ -6,6 +6,7 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.facts.ServingMembers;
+import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -18,8 +19,8 @@ import java.util.stream.Stream;
  * requests that they caused, which are noise.
  */
 record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts timeouts) {
-    /** Returns the part of {@code fault}, which hits members, that touched {@code executor}. */
-    Optional<Fact> selectFault(Fact fault, Sender executor, int agent) {
+    /** Returns the part of {@code fault}, which hits members, that touched the execution of {@code executor} that began at {@code startNs}. */
+    Optional<Fact> selectFault(Fact fault, Sender executor, int agent, long startNs) {
         NodeId member = history.processFacts().findMember(fault).orElse(null);
         if (member == null) {
             return Optional.of(fault).filter(hold -> !hasAdvancedDuring(hold));
@@ -27,7 +28,10 @@ record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts tim
         if (!hasServed(member, fault, executor, agent) || hasCompletedEarlyIn(fault)) {
             return Optional.empty();
         }
-        return Optional.of(fault.kind() == Kind.MEMBER_OUTAGE ? endAtFailover(fault, member, executor, agent) : fault);
+        Fact untilFailover = endAtFailover(fault, member, executor, agent);
+        // The lease of an execution that was under way can still end while its host changes the member.
+        boolean beganAfterFailover = convertLatestNs(untilFailover.getEndNs(), fault.agent(), agent) < startNs;
+        return Optional.of(fault.kind() == Kind.MEMBER_OUTAGE || beganAfterFailover ? untilFailover : fault);
     }
 
     private boolean hasServed(NodeId member, Fact fault, Sender executor, int agent) {
@@ -47,21 +51,21 @@ record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts tim
                                 .isPresent());
     }
 
-    /** A crash excuses no step that the host claims once another member serves the workflow for it. */
-    private Fact endAtFailover(Fact outage, NodeId member, Sender executor, int agent) {
-        long crashNs = outage.getStartNs() + outage.startUncertaintyNs();
+    /** A fault excuses no step that the host claims once another member serves the workflow for it. */
+    private Fact endAtFailover(Fact fault, NodeId member, Sender executor, int agent) {
+        long landingNs = fault.getStartNs() + fault.startUncertaintyNs();
         long failoverNs = history.streams()
                 .getServingMembers()
                 .findReplacementNs(
-                        member, getWorkflow(), executor.host(), convertLatestNs(crashNs, outage.agent(), agent));
-        long endNs = Math.min(outage.getEndNs(), convertLatestNs(failoverNs, agent, outage.agent()));
+                        member, getWorkflow(), executor.host(), convertLatestNs(landingNs, fault.agent(), agent));
+        long endNs = Math.min(fault.getEndNs(), convertLatestNs(failoverNs, agent, fault.agent()));
         return new Fact(
-                outage.kind(),
+                fault.kind(),
                 null,
-                outage.agent(),
-                new TimeRange(outage.getStartNs(), endNs),
-                outage.records(),
-                outage.startUncertaintyNs());
+                fault.agent(),
+                new TimeRange(fault.getStartNs(), endNs),
+                fault.records(),
+                fault.startUncertaintyNs());
     }
 
     private long convertLatestNs(long timeNs, int sourceAgent, int targetAgent) {
@@ -74,29 +78,40 @@ record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts tim
         return history.plan().getWorkflowOfStep(step.getStep());
     }
 
-    /** An isolated member that completed the workflow before any lease could end was still serving. */
+    /** An isolated member that completed the workflow before any lease could end, and before the repeat, was still serving. */
     private boolean hasCompletedEarlyIn(Fact fault) {
-        TimeRange firstLease = new TimeRange(fault.getStartNs(), fault.getStartNs() + timeouts.takeoverNs());
+        TimeRange firstLease = new TimeRange(fault.getStartNs(), fault.getStartNs() + timeouts.takeoverNs())
+                .intersectRange(fault.period());
         return fault.kind() == Kind.MEMBER_HOLD
-                && hasAdvanced(streamCompletion(), fault.period().intersectRange(firstLease), fault.agent());
+                && history.findCompletionOfStep(step.getStep())
+                        .filter(completion -> isInPeriod(completion, firstLease, fault.agent()))
+                        .filter(completion -> streamStarts()
+                                        .filter(start -> history.clocks().isBefore(start, completion))
+                                        .count()
+                                == 1)
+                        .isPresent();
     }
 
-    /** A store that let the workflow advance during {@code hold} does not wait for the links between its members. */
+    /**
+     * A store that granted a step or completed the workflow during {@code hold} does not wait for the links between its members.
+     * The end of the hold is recorded late, and an execution at its start may have been granted earlier.
+     */
     private boolean hasAdvancedDuring(Fact hold) {
-        return hasAdvanced(
-                Stream.concat(step.getDependentStarts().stream(), streamCompletion()), hold.period(), hold.agent());
+        TimeRange untilRelease = new TimeRange(hold.getStartNs(), hold.getEndNs() - timeouts.stallNs());
+        TimeRange grants = hold.period().addMargin(-timeouts.stallNs());
+        return streamStarts().anyMatch(start -> isInPeriod(start, grants, hold.agent()))
+                || Stream.<Recorded<?>>concat(
+                                step.getDependentStarts().stream(),
+                                history.findCompletionOfStep(step.getStep()).stream())
+                        .anyMatch(progress -> isInPeriod(progress, untilRelease, hold.agent()));
     }
 
-    private Stream<Recorded<?>> streamCompletion() {
-        return history.findCompletionOfStep(step.getStep()).stream().map(completion -> completion);
+    private Stream<Recorded<?>> streamStarts() {
+        return step.getExecutions().stream().map(Execution::start);
     }
 
-    /** Returns whether one of {@code progress} lies in {@code period}, and precedes the step's second execution. */
-    private boolean hasAdvanced(Stream<Recorded<?>> progress, TimeRange period, int agent) {
-        return progress.filter(record -> period.overlapsRange(history.clocks().convertTime(record, agent)))
-                .anyMatch(record -> step.getExecutions().stream()
-                                .filter(execution -> history.clocks().isBefore(execution.start(), record))
-                                .count()
-                        == 1);
+    private boolean isInPeriod(Recorded<?> record, TimeRange period, int agent) {
+        return period.getLengthNs() >= 0
+                && period.overlapsRange(history.clocks().convertTime(record, agent));
     }
 }
