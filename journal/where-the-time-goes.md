@@ -38,3 +38,5 @@ In db-scheduler's load, the median second had a median ack of 10 ms and a p99 of
 
 **db-scheduler's load misses the detection power of 95%.** Of the synthetic duplicates, 92.2%, 91.7% and 90.5% would have failed, and under 0.1% passed. Some host waited for the store during 140 of the load's 458 s, and
 more than 20 hosts in episodes of 58 s in all. Many episodes begin with a fault, so a held host's row locks are one suspect. Others, of 0.3 to 2.9 s, have no fault. They come in bursts, which the pacing cannot prevent. The cause was not found.
+
+**Question for stored runs.** Tasks give a run about 264 streams. With 2,000 such runs stored, on a machine that runs nothing else, do the witness's acks and the idle coordinator stay as cheap as in an empty lab?
