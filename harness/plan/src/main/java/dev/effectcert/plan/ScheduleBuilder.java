@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScheduleBuilder {
     private static final int CONTROL_RACES_PER_GROUP = 4;
     private static final int CONTROL_WORKFLOW_STEPS = 3;
+    private static final int STAGGERED_KIND_COUNT = 2 * (Race.MAX_HELD_REPLY + 1);
     private static final int RACE_WORKFLOW_STEPS = 2;
     private static final int CLOSING_WORKFLOW_STEPS = 2;
     private static final int MAX_CLOSING_WORKFLOWS_PER_GROUP = 100;
@@ -170,23 +171,28 @@ public final class ScheduleBuilder {
     private void addIdleRaces() {
         Profile.Races counts = profile.races();
         for (int width : drawRaceWidths(counts.lockstep())) {
-            addIdleRace(Race.Order.LOCKSTEP, getNextRaceGroup().drawHosts(random, width), 0);
+            addIdleRace(Race.Order.LOCKSTEP, getNextRaceGroup().drawHosts(random, width));
         }
         List<Integer> staggeredWidths = drawRaceWidths(counts.staggered());
         for (int index = 0; index < staggeredWidths.size(); index++) {
             Race.Order order = index % 2 == 0 ? Race.Order.AFTER_CLAIM : Race.Order.AFTER_COMPLETION;
             int heldReply = (index / 2) % (Race.MAX_HELD_REPLY + 1);
             int width = heldReply == Race.MAX_HELD_REPLY ? counts.widths().lastKey() : staggeredWidths.get(index);
-            addIdleRace(order, getNextRaceGroup().drawHosts(random, width), heldReply);
+            // The races of each kind take the groups in turn. One kind can last barrierTimeout, and groups run in
+            // parallel.
+            int turn = index % STAGGERED_KIND_COUNT * Math.ceilDiv(counts.staggered(), STAGGERED_KIND_COUNT)
+                    + index / STAGGERED_KIND_COUNT;
+            HostGroup group = groups.get(turn % groups.size());
+            addIdleRace(order, group, group.drawHosts(random, width), heldReply);
         }
         for (int width : drawRaceWidths(counts.latecomer())) {
-            addIdleRace(Race.Order.LATECOMER, getNextRaceGroup().drawHosts(random, width), 0);
+            addIdleRace(Race.Order.LATECOMER, getNextRaceGroup().drawHosts(random, width));
         }
         int executors = manifest.host().executors();
         // A host that declares one executor may have more. If it has not, each of these races lasts barrierTimeout.
         for (int width : drawRaceWidths(counts.withinHost())) {
             int host = getNextRaceGroup().drawHosts(random, 1).getFirst();
-            addIdleRace(Race.Order.TOGETHER, Collections.nCopies(Math.clamp(executors, 2, width), host), 0);
+            addIdleRace(Race.Order.TOGETHER, Collections.nCopies(Math.clamp(executors, 2, width), host));
         }
     }
 
@@ -194,10 +200,14 @@ public final class ScheduleBuilder {
         return groups.get(races.size() % groups.size());
     }
 
-    private void addIdleRace(Race.Order order, List<Integer> hosts, int heldReply) {
+    private void addIdleRace(Race.Order order, List<Integer> hosts) {
+        addIdleRace(order, getNextRaceGroup(), hosts, 0);
+    }
+
+    private void addIdleRace(Race.Order order, HostGroup group, List<Integer> hosts, int heldReply) {
         addRace(
                 order,
-                draft.addWorkflow(Purpose.RACE, getNextRaceGroup(), hosts.getFirst(), RACE_WORKFLOW_STEPS, true, false),
+                draft.addWorkflow(Purpose.RACE, group, hosts.getFirst(), RACE_WORKFLOW_STEPS, true, false),
                 hosts,
                 heldReply);
     }
