@@ -19,6 +19,9 @@ final class MachineLoad {
     /** The runs whose load runs here, or is about to. */
     final List<ScheduledRun> loadingRuns = new ArrayList<>();
 
+    /** Whether the services of a full-size main task run here, and its load is still to come or has not ended. */
+    boolean hasMainServices;
+
     int cellCount;
     int workingCellCount;
     int drainingCellCount;

@@ -106,6 +106,8 @@ final class TaskScheduler {
                 load.mainTaskCount++;
                 load.hostCount += HostPlacement.countHosts(
                         run.groupSizes(), index, task.members().size());
+                load.hasMainServices |=
+                        index == 0 && task.hasRunningItem() && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
                 if (isLoading) {
                     load.loadingRuns.add(run);
                 }
@@ -224,8 +226,12 @@ final class TaskScheduler {
         ScheduledRun run = demand.run;
         Predicate<MachineLoad> hasIdleCell =
                 load -> load.findIdleCell(run.runId(), item.cellKind()).isPresent();
+        // A cell would idle beside the services through the whole load, which they limit for every member.
+        boolean sparesServices = loads.values().stream()
+                .anyMatch(load -> !load.hasMainServices && load.machine.isResponding() && load.acceptsRun(run));
         Optional<MachineLoad> selected = loads.values().stream()
                 .filter(load -> load.countFreeSlots(run) > 0)
+                .filter(hasIdleCell.or(load -> !sparesServices || !load.hasMainServices))
                 .filter(hasIdleCell.or(load -> demand.allowsNewCell(item, load.hasRoomForCell())))
                 .max(Comparator.comparing(hasIdleCell::test)
                         .thenComparing(MachineLoad::hasRoomForCell)

@@ -122,6 +122,30 @@ class TaskSchedulerTest {
                 .containsExactly("failed-0", "failed-1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"EXCLUSIVE, 2, 0", "EXCLUSIVE, 1, 4", "PAUSES_OWN_CELLS, 2, 4"})
+    void shouldStartNoCellBesideTheServicesOfALargeRunIfAnotherMachineCanTakeIt(
+            ScheduledRun.LoadPolicy policy, int machineCount, int expectedCellCount) {
+        addRun("run", "red", policy, MAIN);
+        List<AgentTable.Machine> machines = IntStream.range(0, machineCount)
+                .mapToObj(index ->
+                        new AgentTable.Machine(new TaskMember("agent-" + index, 1), capacity, true, Set.of(), Map.of()))
+                .toList();
+        Runnable pass = () -> {
+            var _ = table.takeChanges();
+            new TaskScheduler(table, machines, 0, _ -> OptionalInt.of(TaskDriver.LOAD_INDEX - 1)).scheduleItems();
+        };
+
+        pass.run();
+        TaskRecord main = table.listUnjudgedTasks().getFirst();
+        assertThat(listRunningCells().filter(cell -> cell.members().equals(main.members())))
+                .hasSize(expectedCellCount);
+
+        table.putTask(main.withReport(REPORT).withState(TaskRecord.State.DRAINING));
+        pass.run();
+        assertThat(countRunningCells("run")).isEqualTo(4L * machineCount);
+    }
+
     private void addRun(String runId, String team, ScheduledRun.LoadPolicy policy, WorkItem... mainItems) {
         List<WorkItem> items = Stream.concat(
                         Stream.of(mainItems),
