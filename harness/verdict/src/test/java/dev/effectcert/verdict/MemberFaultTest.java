@@ -123,6 +123,15 @@ class MemberFaultTest {
     }
 
     @Test
+    void shouldLetAFailedRequestExcuseNoWorkflowThatBeginsAfterTheFailover() {
+        injectFault(Fault.Kind.CRASH, LOCKS, -2500);
+        script.addEvent(-2400, new ConnectionEnded(A, LOCKS, false, Initiator.TARGET, RequestState.PENDING, "poll", 1))
+                .addEvent(-1000, new MemberServed(NodeId.ofHost(A.host()), PRIMARY, Integer.MAX_VALUE));
+
+        script.sendEffect(A, "first", 10).sendEffect(B, "second", 3000).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
     void shouldExplainARepeatByTheCrashOfAServiceBehindTheServingMember() {
         serveWorkflow(PRIMARY, LOCKS);
         injectFault(Fault.Kind.CRASH, LOCKS);

@@ -64,11 +64,16 @@ public final class ServingMembers {
      * member of its service, or one that had never served that host.
      */
     public long findReplacementNs(NodeId member, PlannedWorkflow workflow, int host, long faultNs) {
+        // A host that has not shown this workflow to the member is done with it once the replacement serves any.
+        boolean hadWorkflow = hasServedHost(member, workflow, host, TimeRange.INFINITY_NS)
+                || hasServedService(member, workflow, TimeRange.INFINITY_NS);
         return members.stream()
                 .filter(other -> !other.equals(member))
                 .filter(other -> Objects.equals(other.service(), member.service())
                         || firstUsesNs.getOrDefault(encodeLink(host, other), 0L) > faultNs)
-                .mapToLong(other -> findFirstTimeNs(workflow, host, other))
+                .mapToLong(other -> hadWorkflow
+                        ? findFirstTimeNs(workflow, host, other)
+                        : firstUsesNs.getOrDefault(encodeLink(host, other), 0L))
                 .filter(timeNs -> timeNs > faultNs)
                 .reduce(TimeRange.INFINITY_NS, Math::min);
     }
