@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class ErrorReplyRunners {
     private ErrorReplyRunners() {}
 
-    private abstract static class ErrorAwareRunner extends HonestRunners.SendThenRecord {
+    abstract static class ErrorAwareRunner extends HonestRunners.SendThenRecord {
         ErrorAwareRunner(HostContext context) {
             super(context);
         }
