@@ -35,6 +35,7 @@ TASK_CHECKS: list[Callable[[History, Run, Task], Iterator[str]]] = [
     finality.check_recorded_quiet_window,
     finality.check_hosts_outlive_quiet_window,
     finality.check_closing_workflow_follows_window,
+    finality.check_drain_deadline_excludes_outages,
     accuracy.check_no_missed_duplicate,
     experiments.check_one_experiment_at_a_time,
     scheduling.check_lost_task_has_cause,

@@ -68,6 +68,12 @@ def check_closing_workflow_follows_window(_history: History, run: Run, task: Tas
             yield "pass, although no closing workflow followed the last quiet window"
 
 
+def check_drain_deadline_excludes_outages(_history: History, run: Run, task: Task) -> Iterator[str]:
+    """Every other variant is quiet in time, so only an outage of the lab can have used up the deadline."""
+    if task.find_records("DrainDeadlinePassed") and not run.workload.variant.targets_seal:
+        yield "its hosts were killed at the drain deadline, although the engine was quiet"
+
+
 def check_provisional_violation_never_passes(_history: History, run: Run) -> Iterator[str]:
     if run.outcome == "pass" and run.provisional_violation:
         yield f"pass after the provisional violation {run.provisional_violation}"

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from audit.checker.experiment_attempts import ExperimentAttempt, list_covering_attempts
 from audit.checker.history import History, Run
+from audit.checker.task import Task
 from audit.engine.settings import Guarantee
 
 # The audit's engine waits for its acks, so no crash or pause can be inapplicable to it.
@@ -22,8 +23,8 @@ class ScenarioAttempt(NamedTuple):
     has_stall: bool
 
 
-def _list_attempts(history: History, run: Run) -> Iterator[ScenarioAttempt]:
-    for attempt in list_covering_attempts(run.tasks):
+def _list_attempts(history: History, run: Run, tasks: list[Task]) -> Iterator[ScenarioAttempt]:
+    for attempt in list_covering_attempts(tasks):
         for scenario in history.get_planned_scenarios(run):
             if scenario["experiment"] == attempt.experiment:
                 has_stall = bool(attempt.find_stalls_before(attempt.records[-1]))
@@ -45,7 +46,7 @@ def _derive_result(attempt: ExperimentAttempt) -> str | None:
 
 
 def check_pass_needs_every_scenario(history: History, run: Run) -> Iterator[str]:
-    counts = Counter((attempt.name, attempt.result) for attempt in _list_attempts(history, run))
+    counts = Counter((attempt.name, attempt.result) for attempt in _list_attempts(history, run, run.tasks))
     # The plan's `required` is not trusted. An at-most-once engine has no successor that sends the step.
     optional_names = ["successor-crash"] if run.workload.guarantee is Guarantee.AT_MOST_ONCE else []
     missing_names = [
@@ -60,12 +61,14 @@ def check_pass_needs_every_scenario(history: History, run: Run) -> Iterator[str]
 
 
 def check_scenario_counts(history: History, run: Run) -> Iterator[str]:
-    attempts = list(_list_attempts(history, run))
+    attempts = list(_list_attempts(history, run, run.tasks))
+    # The judge reads a cell only up to the first record whose declaration was lost.
+    certain_tasks = [] if run.bundle.defects else [task for task in run.tasks if not task.has_lab_stall]
+    certain_attempts = list(_list_attempts(history, run, certain_tasks))
     for key in ("attempted", "staged", "inapplicable"):
         matches = [attempt for attempt in attempts if key in ("attempted", attempt.result)]
         maximums = Counter(attempt.name for attempt in matches)
-        # The judge reads a cell only up to the first record whose declaration was lost.
-        certain_matches = [] if run.bundle.defects else matches
+        certain_matches = [attempt for attempt in certain_attempts if key in ("attempted", attempt.result)]
         minimums = Counter(attempt.name for attempt in certain_matches if key == "attempted" or not attempt.has_stall)
         actual = Counter({row["name"]: row[key] for row in run.verdict["coverage"]["scenarios"]})
         for name in (actual - maximums) + (minimums - actual):

@@ -7,9 +7,6 @@ from audit.checker.experiment_attempts import format_key, list_experiment_attemp
 from audit.checker.history import History, Run
 from audit.checker.task import Task
 
-# The records after which docs/verdicts.md allows the work of a sealed task to run again.
-NOISE_SUFFIXES = ("Stalled", "Delayed")
-
 
 def check_lost_task_has_cause(history: History, run: Run, task: Task) -> Iterator[str]:
     """No fault of a coordinator, of one witness node a shard, or of another task's agent may cost a task."""
@@ -32,8 +29,7 @@ def check_pass_needs_sealed_main_task(_history: History, run: Run) -> Iterator[s
 
 def check_sealed_main_task_not_repeated(_history: History, run: Run) -> Iterator[str]:
     for task in run.tasks:
-        has_noise = any(record.type_name.endswith(NOISE_SUFFIXES) for record in task.records.values())
-        if task.is_main and task is not run.main_task and not (task.is_lost or has_noise):
+        if task.is_main and task is not run.main_task and not (task.is_lost or task.has_lab_stall):
             yield f"main task {task.number} was sealed without noise, but task {run.main_task.number} repeated it"
 
 
@@ -45,7 +41,8 @@ def check_sealed_experiments_not_repeated(_history: History, run: Run) -> Iterat
         for experiment in record.event["experiments"]
     }
     allowed_counts = Counter(key for key, _ in plans)
-    task_counts = Counter(key for task in run.tasks if task.gives_coverage for key in _list_settled_experiments(task))
+    tasks = (task for task in run.tasks if task.gives_coverage and not task.has_lab_stall)
+    task_counts = Counter(key for task in tasks for key in _list_settled_experiments(task))
     for key, count in task_counts.items():
         if key in allowed_counts and count > allowed_counts[key]:
             yield f"{count} sealed tasks ran an experiment that landed without noise in each: {key}"

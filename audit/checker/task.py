@@ -50,8 +50,13 @@ class Task:
 
     @property
     def gives_coverage(self) -> bool:
-        """A task is sealed without a quiet window if its processes failed or were killed at a limit."""
-        return not (self.is_lost or self.find_records("CellStopped", "LimitExceeded"))
+        """A task is sealed without a quiet window if its processes failed, or were killed at a limit or deadline."""
+        return not (self.is_lost or self.find_records("CellStopped", "LimitExceeded", "DrainDeadlinePassed"))
+
+    @property
+    def has_lab_stall(self) -> bool:
+        """The judge may then call a sealed task disturbed, and have its work repeated."""
+        return bool(self.find_records("AgentStalled", "DiskStalled", "WitnessStalled"))
 
     def find_records(self, *type_names: str) -> list[EvidenceRecord]:
         records = (record for record in self.records.values() if record.type_name in type_names)

@@ -62,9 +62,21 @@ class TaskChecksTest(HistoryTestCase):
 
     def test_reports_repeat_of_sealed_main_task_unless_noise_disturbed_it(self):
         task = add_task(self.passed, is_main=True)
+        add_event(task, "HostStalled", {"durationNs": 10**9})
         self.assert_violations("check_sealed_main_task_not_repeated")
         add_event(task, "AgentStalled", {"durationNs": 10**9})
         self.assert_violations()
+
+    def test_accepts_uncounted_scenario_only_of_cell_whose_agent_stalled(self):
+        add_experiment_attempt(cell := add_task(self.passed), SLOW_STEP_SCENARIO["experiment"], [])
+        self.assert_violations("check_scenario_counts")
+        add_event(cell, "AgentStalled", {"durationNs": 10**9}, time_s=QUIET_WINDOW_S)
+        self.assert_violations()
+
+    def test_reports_quiet_cell_that_misses_drain_deadline_and_gives_coverage(self):
+        add_event(self.cell, "DrainDeadlinePassed", {})
+        coverage_checks = ("check_pass_needs_every_scenario", "check_scenario_counts")
+        self.assert_violations("check_drain_deadline_excludes_outages", *coverage_checks)
 
     def test_reports_task_that_verdict_does_not_count(self):
         self.passed.verdict["coverage"]["tasks"]["total"] -= 1
