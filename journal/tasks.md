@@ -123,4 +123,6 @@ Those figures are of the first design of the placement, with steps of 250 ms. No
 A local run restarts an agent that exits, since it has only one by default. Its resumption needs no mechanism of its own: the command keeps `lab/`, starts the nodes on new ports, and acquires the next epoch.
 It knows that the old agents have ended, and so does not wait for their leases.
 
+A `quick` run on two agents lost the main task and 7 cells to a pause of 28 s, and was then interrupted in its quiet window. The resumed run repeated the main work and 10 of 56 experiments, and passed.
+
 Not done: a main task's services have no machine of their own, unstarted workflows do not move away from a slow agent, and logs are collected only at the end of a run.

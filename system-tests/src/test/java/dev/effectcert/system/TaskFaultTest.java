@@ -109,6 +109,9 @@ class TaskFaultTest {
             RunRegistration run = lab.createRegistration(EXPERIMENT_PROFILE);
             CoordinatorTakeoverTest.crashInStage(lab, run, Files.createDirectory(directory.resolve("first")), "load");
             lab.signalSecondAgent("STOP");
+            assertThat(lab.listTasks(run))
+                    .as("the tasks that the pause hits")
+                    .anyMatch(task -> task.holdsLease() && lab.isOnSecondAgent(task));
             Thread.sleep(run.description().profile().windows().barrierTimeout().multipliedBy(2));
             lab.signalSecondAgent("CONT");
 

@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,14 +64,23 @@ final class TaskCalls implements RunPorts, AutoCloseable {
     @Override
     public CompletableFuture<?> assignRun(Address agent) {
         return startCall(() -> {
-            long deadlineNs = System.nanoTime() + INSTALL_TIMEOUT.toNanos();
-            while (!attemptAssignment(agent)) {
-                if (isAborted() || System.nanoTime() - deadlineNs > 0) {
-                    throw new IOException("it did not install the build within " + Durations.format(INSTALL_TIMEOUT));
-                }
-            }
+            awaitInstallation(() -> attemptAssignment(agent), this::isAborted, INSTALL_TIMEOUT);
             return true;
         });
+    }
+
+    /** Repeats {@code attempt}, which waits briefly, until it returns true. */
+    static void awaitInstallation(Callable<Boolean> attempt, BooleanSupplier isAborted, Duration timeout)
+            throws Exception {
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        while (!attempt.call()) {
+            if (isAborted.getAsBoolean()) {
+                throw new IOException("the run ended before it had installed the build");
+            }
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new IOException("it did not install the build within " + Durations.format(timeout));
+            }
+        }
     }
 
     @Override

@@ -205,7 +205,11 @@ public final class TaskCoordinator implements AutoCloseable {
         public CompletableFuture<?> storeRecords(Records records) {
             records.tasks().stream()
                     .filter(task -> task.state() == TaskRecord.State.FENCING && task.failure() != null)
-                    .forEach(task -> LOG.warn("{} has ended without a seal: {}", task.id(), task.failure()));
+                    .forEach(task -> LOG.warn(
+                            "Task {} of run {} has ended without a seal: {}",
+                            task.id().number(),
+                            task.id().runId(),
+                            Objects.requireNonNull(task.failure()).message()));
             return records.runs().isEmpty() && records.tasks().isEmpty()
                     ? CompletableFuture.completedFuture(true)
                     : returnToLoop(CompletableFuture.runAsync(() -> store.storeRecords(records, calls), calls));

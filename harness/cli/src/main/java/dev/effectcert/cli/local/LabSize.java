@@ -37,15 +37,7 @@ public record LabSize(int shardCount, int agentCount, int laneCount, boolean isS
         int agentCount = Objects.requireNonNullElse(requestedAgents, 1);
         FieldChecks checks = new FieldChecks("profile " + plan.getProfile().name());
         checks.requireRange("--shards", shardCount, 1, MAX_SHARDS);
-        if (plan.getProfile().findExperiments().isPresent()) {
-            checks.requireRange("--agents", agentCount, 1, MAX_CELLS);
-        } else {
-            checks.requireRange(
-                    "--agents (at most one for each host group)",
-                    agentCount,
-                    1,
-                    Math.max(1, plan.getGroups().size()));
-        }
+        checks.requireRange("--agents", agentCount, 1, MAX_CELLS);
         int laneCount = RunSizes.chooseLaneCount(plan.getStepCount(), coreCount / agentCount);
         return new LabSize(
                 shardCount,

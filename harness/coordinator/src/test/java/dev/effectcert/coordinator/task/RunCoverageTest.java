@@ -1,0 +1,58 @@
+package dev.effectcert.coordinator.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.agent.api.task.TaskId;
+import dev.effectcert.agent.api.task.TaskMember;
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkItems;
+import dev.effectcert.agent.api.task.WorkReport;
+import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.protocol.manifest.Manifests;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RunCoverageTest {
+    @Test
+    void shouldRepeatAFinishedOptionalExperimentThatATraceMakesRequired() {
+        Experiment experiment = Plan.create(
+                        1,
+                        Profiles.load(Profiles.QUICK),
+                        Manifests.load(Path.of("../../engines/reference/engine.yaml")))
+                .getScenarios()
+                .getFirst()
+                .experiment();
+        List<WorkItem> items = WorkItems.fromJobs(List.of(
+                new Job(experiment, false, false), new Job(experiment, true, true), new Job(experiment, false, true)));
+        ScheduledRun run = new ScheduledRun(
+                "run",
+                "red",
+                Instant.EPOCH,
+                items.subList(0, 2),
+                List.of(),
+                ScheduledRun.LoadPolicy.EXCLUSIVE,
+                Duration.ZERO);
+        TaskRecord sealed = new TaskRecord(
+                new TaskId("run", 0),
+                List.of(new TaskMember("agent", 1)),
+                TaskRecord.State.JUDGED,
+                List.of(
+                        new TaskRecord.Attempt(
+                                items.get(0), new WorkReport(false, false, List.of()), WorkResult.PASSED),
+                        new TaskRecord.Attempt(
+                                items.get(1), new WorkReport(false, false, items.subList(2, 3)), WorkResult.PASSED)),
+                List.of(new StreamSeal(new StreamId(0, 0, 0), 1, "", true)));
+
+        assertThat(items.get(2).id()).isEqualTo(items.get(0).id());
+        assertThat(RunCoverage.computeCoverage(run, List.of(sealed)).queuedItems())
+                .containsExactly(items.get(2));
+    }
+}
