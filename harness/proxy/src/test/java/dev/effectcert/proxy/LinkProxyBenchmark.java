@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 /** 200 hosts, each with one 64-byte request in flight to an echo service. It runs only when named with {@code -Dtest}. */
 class LinkProxyBenchmark {
     private static final int HOST_COUNT = 200;
-    private static final Duration DURATION = Duration.ofSeconds(2);
+    static final Duration DURATION = Duration.ofSeconds(2);
 
     @Test
     void measureThroughput() throws Exception {
@@ -50,13 +50,13 @@ class LinkProxyBenchmark {
             measureMessageRate(host -> ports[host]);
             for (int repetition = 0; repetition < 3; repetition++) {
                 long directRate = measureMessageRate(_ -> service.getPort());
-                long cpuStartNs = measureProxyCpuNs();
+                long cpuStartNs = measureCpuNs("link-proxy");
                 long proxiedRate = measureMessageRate(host -> ports[host]);
                 System.out.printf(
                         "messages/s: direct %d, proxied %d; proxy CPU ns/message: %d%n",
                         directRate,
                         proxiedRate,
-                        (measureProxyCpuNs() - cpuStartNs) / (proxiedRate * DURATION.toSeconds()));
+                        (measureCpuNs("link-proxy") - cpuStartNs) / (proxiedRate * DURATION.toSeconds()));
             }
         } finally {
             vertx.close().await();
@@ -64,14 +64,14 @@ class LinkProxyBenchmark {
     }
 
     /** On a shared machine, this varies less than the message rate. */
-    private static long measureProxyCpuNs() {
+    static long measureCpuNs(String threadNamePrefix) {
         return Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().startsWith("link-proxy"))
+                .filter(thread -> thread.getName().startsWith(threadNamePrefix))
                 .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
                 .sum();
     }
 
-    private static long measureMessageRate(IntUnaryOperator portByHost) throws InterruptedException {
+    static long measureMessageRate(IntUnaryOperator portByHost) throws InterruptedException {
         long deadlineNs = System.nanoTime() + DURATION.toNanos();
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             List<Callable<Long>> hosts = IntStream.range(0, HOST_COUNT)
