@@ -222,20 +222,22 @@ public final class LinkProxy implements AutoCloseable {
         return nodeLinks;
     }
 
-    /** Joins {@code socket}, from another agent, to the local {@code destination}. */
-    void acceptTunnel(NetSocket socket, LoopbackSockets.Destination destination) {
+    /** Joins each tunnel on the paused {@code socket}, from another agent, to its local target. */
+    void acceptTrunk(NetSocket socket) {
         EventLoop eventLoop = eventLoops.next();
-        TunnelSocket.wrapSocket(
-                socket.pause(),
-                /* isInitiator= */ false,
+        tunnels.startTrunk(
+                socket,
                 eventLoop,
-                tunnels::recordBrokenTunnel,
-                client -> {
+                trunk -> trunk.acceptTunnels((target, client) -> {
                     Connection connection =
                             new Connection(new Connection.Policy() {}, Framer.NONE, ConnectionObserver.NONE);
                     connection.attachClient(client);
-                    sockets.connectTunnel(eventLoop, destination, connection);
-                });
+                    // A target that has not started yet is refused on its own agent too.
+                    TunnelServer.locateTarget(this, target)
+                            .ifPresentOrElse(
+                                    destination -> sockets.connectTunnel(eventLoop, destination, connection),
+                                    connection::refuseClient);
+                }));
     }
 
     /** Blocks until every event loop has run a task. */

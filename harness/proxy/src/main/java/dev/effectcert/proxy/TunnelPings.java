@@ -5,9 +5,9 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Times the round trips of one tunnel. A lost packet delays only its own connection, which the probes of {@link
- * TunnelMonitor} do not share. A ping follows the tunnel's data, and its answer the data of the other direction.
- * Confined to the event loop of the tunnel's connection.
+ * Times the round trips of one {@link Trunk}. A lost packet delays only its own connection, which the probes of {@link
+ * TunnelMonitor} do not share. A ping follows the data of all tunnels, and its answer the data of the other direction.
+ * Confined to the trunk's event loop.
  */
 final class TunnelPings {
     static final int CHECKS_PER_THRESHOLD = 4;
@@ -29,27 +29,15 @@ final class TunnelPings {
         return thresholdNs / CHECKS_PER_THRESHOLD;
     }
 
-    /**
-     * Must be called once per period, and returns whether to send a ping.
-     *
-     * @param isPaused whether an end reads nothing, because of a fault or the engine's own back-pressure
-     */
-    boolean checkTunnel(boolean isPaused) {
-        if (isPaused) {
-            restartWait();
-            return false;
-        }
+    /** Must be called once per period, and returns whether to send a ping. */
+    boolean checkTrunk() {
         if (isPending) {
             reportStall();
             return false;
         }
         isPending = true;
-        restartWait();
-        return true;
-    }
-
-    void restartWait() {
         sentNs = clock.getAsLong();
+        return true;
     }
 
     /** Called when the answer arrives, or no longer can. */

@@ -4,25 +4,32 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.transport.Address;
-import dev.effectcert.transport.HttpStatusException;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.NoResponseException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.vertx.core.net.NetSocket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens and monitors the tunnels of one run between this agent and others. Thread-safe. */
+/**
+ * Opens and monitors the tunnels of one run between this agent and others. Each event loop has one {@link Trunk} to each agent
+ * that it dials, so the number of connections between two agents does not depend on the engine. Thread-safe.
+ */
 final class Tunnels {
     private static final Logger LOG = LoggerFactory.getLogger(Tunnels.class);
-    /** A new attempt restarts TCP's backoff, so that a tunnel opens soon after a long outage. */
+    /** A new attempt restarts TCP's backoff, so that a trunk opens soon after a long outage. */
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
@@ -32,10 +39,15 @@ final class Tunnels {
     private final JsonClient client;
     private final Recorder recorder;
     private final Set<Address> monitoredAgents = ConcurrentHashMap.newKeySet();
+    private final Map<DialerKey, Dialer> dialers = new ConcurrentHashMap<>();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private @Nullable Stall lastStall;
 
     private record Stall(long startNs, long endNs) {}
+
+    private record DialerKey(EventLoop eventLoop, Address address) {}
+
+    private record PendingTunnel(String target, Connection connection) {}
 
     Tunnels(LinkSettings settings, String runId, JsonClient client, Recorder recorder) {
         this.settings = settings;
@@ -62,12 +74,22 @@ final class Tunnels {
         }
     }
 
-    /** Opens a tunnel to {@code target}, which {@link TunnelServer} formats, as the server of {@code connection}, and retries for the outage timeout. */
+    /** Opens a tunnel to {@code target}, which {@link TunnelServer} formats, as the server of {@code connection}. Called on {@code eventLoop}. */
     void connectServer(EventLoop eventLoop, Address address, String target, Connection connection) {
-        new Opening(eventLoop, address, target, connection).startAttempt();
+        dialers.computeIfAbsent(new DialerKey(eventLoop, address), Dialer::new).connectServer(target, connection);
     }
 
-    /** All tunnels report a stall that they share, so a report that adds little to the last record is dropped. */
+    /** Makes the paused {@code socket} a trunk, and passes that to {@code consumer} on {@code eventLoop}. It closes when that loop ends. */
+    void startTrunk(NetSocket socket, EventLoop eventLoop, Consumer<Trunk> consumer) {
+        var _ = eventLoop.terminationFuture().addListener(_ -> socket.close());
+        try {
+            eventLoop.execute(() -> consumer.accept(new Trunk(socket, eventLoop, this::recordBrokenTunnel)));
+        } catch (RejectedExecutionException _) {
+            // The proxy has been closed.
+        }
+    }
+
+    /** All trunks report a stall that they share, so a report that adds little to the last record is dropped. */
     private synchronized void recordStall(long startNs) {
         long nowNs = recorder.getTimeNs();
         long resolutionNs = settings.stallThreshold().toNanos() / TunnelPings.CHECKS_PER_THRESHOLD;
@@ -79,7 +101,7 @@ final class Tunnels {
         }
     }
 
-    void recordBrokenTunnel() {
+    private void recordBrokenTunnel() {
         recordFailure("a connection between two agents broke while it carried an engine link");
     }
 
@@ -92,61 +114,68 @@ final class Tunnels {
         }
     }
 
-    private final class Opening {
-        private final long startNs = recorder.getTimeNs();
+    /** Opens the tunnels of one event loop to one agent, and their trunk when there is none. That event loop owns it. */
+    private final class Dialer {
         private final EventLoop eventLoop;
         private final Address address;
-        private final String target;
-        private final Connection connection;
+        private final List<PendingTunnel> pendingTunnels = new ArrayList<>();
+        private @Nullable Trunk trunk;
+        private long openingStartNs;
 
-        Opening(EventLoop eventLoop, Address address, String target, Connection connection) {
-            this.eventLoop = eventLoop;
-            this.address = address;
-            this.target = target;
-            this.connection = connection;
+        Dialer(DialerKey key) {
+            eventLoop = key.eventLoop();
+            address = key.address();
         }
 
-        void startAttempt() {
-            client.openSocket(address, TunnelServer.formatPath(runId, target), ATTEMPT_TIMEOUT)
-                    .onComplete(this::attachSocket, this::handleFailure);
-        }
-
-        private void attachSocket(NetSocket socket) {
-            // The probes use open connections, so they do not see a delay that affects only new ones.
-            if (measureElapsedNs() > settings.stallThreshold().toNanos()) {
-                recorder.recordEvent(new AgentStalled(measureElapsedNs()));
+        void connectServer(String target, Connection connection) {
+            if (trunk != null && !trunk.isClosed()) {
+                connection.attachServer(trunk.openTunnel(target));
+                return;
             }
-            TunnelSocket.wrapSocket(
-                    socket,
-                    /* isInitiator= */ true,
-                    eventLoop,
-                    Tunnels.this::recordBrokenTunnel,
-                    tunnel -> {
-                        tunnel.startPings(new TunnelPings(
-                                settings.stallThreshold(), recorder::getTimeNs, Tunnels.this::recordStall));
-                        connection.attachServer(tunnel);
-                    });
+            pendingTunnels.add(new PendingTunnel(target, connection));
+            if (pendingTunnels.size() == 1) {
+                openingStartNs = recorder.getTimeNs();
+                startAttempt();
+            }
+        }
+
+        private void startAttempt() {
+            client.openSocket(address, TunnelServer.formatPath(runId), ATTEMPT_TIMEOUT)
+                    .onComplete(socket -> startTrunk(socket, eventLoop, this::attachTrunk), this::handleFailure);
+        }
+
+        private void attachTrunk(Trunk opened) {
+            // The probes use open connections, so they do not see a delay that affects only new ones.
+            if (measureOpeningNs() > settings.stallThreshold().toNanos()) {
+                recorder.recordEvent(new AgentStalled(measureOpeningNs()));
+            }
+            trunk = opened;
+            opened.startPings(
+                    new TunnelPings(settings.stallThreshold(), recorder::getTimeNs, Tunnels.this::recordStall));
+            pendingTunnels.forEach(tunnel -> tunnel.connection().attachServer(opened.openTunnel(tunnel.target())));
+            pendingTunnels.clear();
         }
 
         private void handleFailure(Throwable failure) {
-            if (eventLoop.isShuttingDown()) {
-                return;
+            if (!eventLoop.isShuttingDown()) {
+                eventLoop.execute(() -> retryOrRefuse(failure));
             }
+        }
+
+        private void retryOrRefuse(Throwable failure) {
             if (failure instanceof NoResponseException
-                    && measureElapsedNs() < settings.outageTimeout().toNanos()) {
+                    && measureOpeningNs() < settings.outageTimeout().toNanos()) {
                 var _ = eventLoop.schedule(this::startAttempt, RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS);
                 return;
             }
-            // A target that has not started yet is refused on its own agent too.
-            if (!(failure instanceof HttpStatusException refusal
-                    && refusal.getStatus() == TunnelServer.UNKNOWN_TARGET_STATUS)) {
-                recordFailure("cannot open a tunnel to " + target + ": " + failure.getMessage());
-            }
-            eventLoop.execute(connection::refuseClient);
+            recordFailure(
+                    "cannot open a tunnel to " + pendingTunnels.getFirst().target() + ": " + failure.getMessage());
+            pendingTunnels.forEach(tunnel -> tunnel.connection().refuseClient());
+            pendingTunnels.clear();
         }
 
-        private long measureElapsedNs() {
-            return recorder.getTimeNs() - startNs;
+        private long measureOpeningNs() {
+            return recorder.getTimeNs() - openingStartNs;
         }
     }
 }

@@ -200,6 +200,51 @@ class LinkProxyTest {
     }
 
     @Test
+    void shouldNotLetAConnectionThatIsNotReadDelayAnotherOfItsHost() throws Exception {
+        try (Socket blockedClient = connectLink(links, SERVICE_PORT);
+                Socket blockedServer = listener.accept();
+                Socket client = connectLink(links, SERVICE_PORT);
+                Socket server = listener.accept()) {
+            byte[] payload = new byte[96 << 20];
+            FutureTask<Void> write = new FutureTask<>(() -> {
+                blockedClient.getOutputStream().write(payload);
+                return null;
+            });
+            Thread.startVirtualThread(write);
+            await("the writer is blocked").during(Duration.ofMillis(400)).until(() -> !write.isDone());
+
+            assertForwarded(client, server);
+            assertForwarded(server, client);
+            assertForwarded(blockedServer, blockedClient);
+
+            assertThat(blockedServer.getInputStream().readNBytes(payload.length))
+                    .hasSameSizeAs(payload);
+        }
+    }
+
+    @Test
+    void shouldResetOneConnectionAfterItsDataAndKeepAnother() throws IOException {
+        try (Socket client = connectLink(links, SERVICE_PORT);
+                Socket server = listener.accept();
+                Socket resetClient = connectLink(links, SERVICE_PORT)) {
+            CompletableFuture<Void> hold = new CompletableFuture<>();
+            try (Socket resetServer = listener.accept()) {
+                links.startPartition(Set.of(Flow.FROM_SERVICES), () -> hold.complete(null))
+                        .join();
+                writeText(resetServer, "error");
+                hold.join();
+                resetServer.setSoLinger(true, 0);
+            }
+            assertNothingArrives(resetClient);
+            links.heal().join();
+
+            assertArrives(resetClient, "error");
+            assertReset(resetClient);
+            assertForwarded(client, server);
+        }
+    }
+
+    @Test
     void shouldDiscardOneReplyOnTheClaimLink() throws IOException {
         LostReply lostReply = links.armLostReply(true, Duration.ZERO).join();
         try (Socket client = connectLink(links, SERVICE_PORT);

@@ -1,21 +1,23 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.transport.TlsFiles;
-import org.junit.jupiter.api.Test;
-import java.net.Socket;
-import java.net.ServerSocket;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.Profiles;
-import java.nio.file.Path;
+import dev.effectcert.transport.Credentials;
+import dev.effectcert.transport.TlsFiles;
 import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.io.IOException;
-import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
-import java.util.concurrent.FutureTask;
-import java.time.Duration;
-import dev.effectcert.transport.Credentials;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 /**
  * The load of {@link LinkProxyBenchmark} through two agents in one process. It runs only when named with {@code -Dtest}. With
  * {@code -Dtunnel.certificate} and {@code -Dtunnel.key}, a self-signed pair for 127.0.0.1, the agents use mutual TLS.
@@ -34,20 +36,28 @@ class TunnelBenchmark {
             Thread.startVirtualThread(new FutureTask<>(() -> serveEchoes(service)));
             remote.routes.put(LinkFixture.STORE, new Route.Local(service.getLocalPort()));
             local.routes.put(LinkFixture.STORE, remote.startTunnel());
-            List<HostLinks> hosts = IntStream.range(0, HOST_COUNT).mapToObj(local.proxy::openLinks).toList();
-            IntUnaryOperator portByHost = host -> Integer.parseInt(hosts.get(host).getEnvironment().get(LinkFixture.SERVICE_PORT));
+            List<HostLinks> hosts = IntStream.range(0, HOST_COUNT)
+                    .mapToObj(local.proxy::openLinks)
+                    .toList();
+            IntUnaryOperator portByHost =
+                    host -> Integer.parseInt(hosts.get(host).getEnvironment().get(LinkFixture.SERVICE_PORT));
 
             // The first repetition includes the compilation.
             for (int repetition = 0; repetition < 3; repetition++) {
                 long cpuStartNs = measureAgentCpuNs();
                 long messageRate = LinkProxyBenchmark.measureMessageRate(portByHost);
-                long messageCpuNs = (measureAgentCpuNs() - cpuStartNs) / (messageRate * LinkProxyBenchmark.DURATION.toSeconds());
+                long messageCpuNs =
+                        (measureAgentCpuNs() - cpuStartNs) / (messageRate * LinkProxyBenchmark.DURATION.toSeconds());
                 cpuStartNs = measureAgentCpuNs();
                 long connectionNs = measureExchangesNs(hosts.getFirst(), CONNECTION_COUNT, 1);
                 long connectionCpuNs = (measureAgentCpuNs() - cpuStartNs) / CONNECTION_COUNT;
                 System.out.printf(
                         "%d messages/s, %d CPU ns/message; %d ns and %d CPU ns/connection; %d ns/round trip%n",
-                        messageRate, messageCpuNs, connectionNs, connectionCpuNs, measureExchangesNs(hosts.getFirst(), 1, ROUND_TRIP_COUNT));
+                        messageRate,
+                        messageCpuNs,
+                        connectionNs,
+                        connectionCpuNs,
+                        measureExchangesNs(hosts.getFirst(), 1, ROUND_TRIP_COUNT));
             }
             assertThat(local.listEvents(HarnessFailed.class)).isEmpty();
         }
@@ -57,7 +67,10 @@ class TunnelBenchmark {
         String certificate = System.getProperty("tunnel.certificate");
         return new Credentials(
                 LinkFixture.CREDENTIALS.token(),
-                certificate == null ? null : new TlsFiles(Path.of(certificate), Path.of(System.getProperty("tunnel.key")), Path.of(certificate)));
+                certificate == null
+                        ? null
+                        : new TlsFiles(
+                                Path.of(certificate), Path.of(System.getProperty("tunnel.key")), Path.of(certificate)));
     }
 
     private static LinkFixture createAgent(Credentials credentials) {
@@ -76,7 +89,8 @@ class TunnelBenchmark {
     }
 
     /** Returns the mean time of one exchange, with its share of opening and closing the connection. */
-    private static long measureExchangesNs(HostLinks host, int connectionCount, int exchangesPerConnection) throws IOException {
+    private static long measureExchangesNs(HostLinks host, int connectionCount, int exchangesPerConnection)
+            throws IOException {
         long startNs = System.nanoTime();
         for (int connection = 0; connection < connectionCount; connection++) {
             try (Socket socket = LinkFixture.connectLink(host, LinkFixture.SERVICE_PORT)) {

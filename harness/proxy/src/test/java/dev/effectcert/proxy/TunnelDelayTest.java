@@ -30,6 +30,8 @@ class TunnelDelayTest {
     /** More than all probes of a test, so the relay can tell which connection is the tunnel. */
     private static final int MARKER_BYTES = 1 << 20;
 
+    private final AtomicInteger trunkCount = new AtomicInteger();
+
     private record RelayedTunnel(NetSocket initiator, NetSocket acceptor) {}
 
     @ParameterizedTest
@@ -50,10 +52,6 @@ class TunnelDelayTest {
                     return true;
                 }));
                 assertThat(server.getInputStream().readNBytes(MARKER_BYTES)).hasSize(MARKER_BYTES);
-                // The marker can pause the tunnel. This byte follows the frame that resumes it, which must not be
-                // delayed.
-                server.getOutputStream().write(1);
-                assertThat(client.getInputStream().read()).isEqualTo(1);
 
                 NetSocket delayed =
                         fromHost ? tunnel.get().initiator() : tunnel.get().acceptor();
@@ -73,24 +71,50 @@ class TunnelDelayTest {
     }
 
     @Test
-    void shouldReportOnlyTheWaitOfAPingThatNoPauseExplains() {
+    void shouldCarryAllConnectionsOfAHostOnOneTrunk() throws Exception {
+        Vertx vertx = VertxRuntime.createVertx(1);
+        try (LinkFixture remote = new LinkFixture(Profiles.load("quick"), false);
+                LinkFixture local = new LinkFixture(Profiles.load("quick"), false);
+                ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
+            remote.routes.put(LinkFixture.STORE, new Route.Local(listener.getLocalPort()));
+            remote.startTunnel();
+            local.routes.put(
+                    LinkFixture.STORE,
+                    new Route.Remote(startRelay(vertx, remote.getTunnelAddress(), new CompletableFuture<>())));
+            HostLinks links = local.proxy.openLinks(0);
+
+            for (int index = 0; index < 100; index++) {
+                try (Socket client = LinkFixture.connectLink(links, LinkFixture.SERVICE_PORT);
+                        Socket server = listener.accept()) {
+                    server.getOutputStream().write(index);
+                    assertThat(client.getInputStream().read()).isEqualTo(index);
+                }
+            }
+
+            assertThat(trunkCount).hasValue(1);
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    @Test
+    void shouldReportOnlyAPingThatWaitsLongerThanTheThreshold() {
         AtomicLong nowNs = new AtomicLong();
         List<Long> stallStartsNs = new ArrayList<>();
         TunnelPings pings = new TunnelPings(Duration.ofNanos(100), nowNs::get, stallStartsNs::add);
-        assertThat(pings.checkTunnel(false)).isTrue();
         nowNs.set(1000);
-        assertThat(pings.checkTunnel(true)).isFalse();
+        assertThat(pings.checkTrunk()).isTrue();
         nowNs.set(1100);
-        assertThat(pings.checkTunnel(false)).isFalse();
+        assertThat(pings.checkTrunk()).isFalse();
         assertThat(stallStartsNs).isEmpty();
 
         nowNs.set(1101);
         pings.endWait();
         assertThat(stallStartsNs).containsExactly(975L);
-        assertThat(pings.checkTunnel(false)).isTrue();
+        assertThat(pings.checkTrunk()).isTrue();
     }
 
-    private static Address startRelay(Vertx vertx, Address target, CompletableFuture<RelayedTunnel> tunnel) {
+    private Address startRelay(Vertx vertx, Address target, CompletableFuture<RelayedTunnel> tunnel) {
         NetClient connector = vertx.createNetClient();
         return Address.ofLoopback(vertx.createNetServer()
                 .connectHandler(initiator -> {
@@ -100,6 +124,9 @@ class TunnelDelayTest {
                         acceptor.handler(initiator::write);
                         initiator
                                 .handler(data -> {
+                                    if (data.toString().startsWith("CONNECT ")) {
+                                        trunkCount.incrementAndGet();
+                                    }
                                     acceptor.write(data);
                                     if (byteCount.addAndGet(data.length()) >= MARKER_BYTES) {
                                         tunnel.complete(new RelayedTunnel(initiator, acceptor));
