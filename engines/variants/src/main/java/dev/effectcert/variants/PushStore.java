@@ -97,8 +97,9 @@ public final class PushStore {
     }
 
     private void applyChange(Change change) {
-        if (change.entry() instanceof Entry entry) {
-            entries.put(entry.workflow().workflowId(), entry);
+        Entry newEntry = change.entry();
+        if (newEntry != null) {
+            entries.put(newEntry.workflow().workflowId(), newEntry);
         } else if (change.progress() instanceof Progress(String workflowId, int stepCount)) {
             entries.computeIfPresent(
                     workflowId,
