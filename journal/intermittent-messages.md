@@ -10,9 +10,15 @@ A message in all three traces is required. One that half of all workflows send i
 |---|---|
 | More traces, or more attempts | Another threshold. It only makes the case rarer, and costs every run |
 | Waive any message that does not come | A defect in the matching of points would silently remove coverage |
-| **Take the missed attempts for further traces** | Chosen |
+| Take the missed attempts for further traces | Built, and taken out again |
 
-An attempt that completes its workflow without reaching its first point had no fault. So it refutes that every workflow sends the message, which is why the experiment was required. It becomes optional,
-and the certificate counts it among those that did not land. Another experiment must have reached the same point, which shows that the harness recognizes it. A replay has no other, so it stays `blocked`.
+An attempt that completes its workflow without reaching its first point had no fault, so it refutes that every workflow sends the message. The judge made such an experiment optional after six of those,
+if another experiment had reached the same point. A second reading found that this can pass on missing coverage:
 
-This was tested on scripted histories only. No engine with such a message was run.
+- All six attempts run on one cell, so a lasting state of that cell would waive every experiment that it takes at the message.
+- The other experiment need not have landed, nor have had the same workflow and precondition.
+
+## What remains
+
+The issue is open. A sound waiver needs the attempts on two or more cells, a required experiment of the same workflow and precondition that landed at the point, a count in the verdict,
+and the same rule in the audit. It also narrows the promise that a pass covers every required experiment.

@@ -76,4 +76,28 @@ so both reach the same epochs. Its first version exited on promotion, because cl
 ## Measured
 
 Each row is one run with seed 1 on five cores of a busy machine.
+"Members" is `thorough` with the filter `member`, and a load of 500 effects where it says "short". The rows come from several commits.
 
+| Engine | Profile | Outcome | Harness time |
+|---|---|---|---|
+| `unreplicated-completion`; its base | Members, short | `fail`; `pass` | 88 s; 259 s on 10 cells |
+| `checkpoint-from-replica-fast-resync` | Members, short | `fail` | 72 s |
+| `checkpoint-from-replica`; its base | Members, short | `fail`; `pass` | 235 s on 8 cells; 236 s on 10 |
+| `checkpoint-from-replica` | The filter `crash the services`, short | `fail` | 149 s |
+| BullMQ on Sentinel | Members, short | `fail` | 595 s, before cells sealed by themselves |
+| `replicated`; `session-lock`; `locking-claim` | Members; the last short | `pass` | 263 s; 131 s; 145 s |
+| `init --replicated` | All of `thorough` | `pass`, with 614 required experiments | 592 s |
+
+The load's faults cost detection power, mostly for the workflows in flight. So the share depends on the load's length. These are the concurrent synthetic duplicates, with 8 hosts:
+
+| Engine | Effects | Would fail | Block | Pass |
+|---|---|---|---|---|
+| `unreplicated-completion-base` | 500 | 5% | 67% | 28% |
+| `replicated` | 4,000 | 81% | 8% | 12% |
+| `init --replicated` | 4,000 | 51% | 49% | 0.3% |
+| `init --replicated` | 80,000 | 90% | 9% | 1.0% |
+| `unreplicated-completion-base` | 80,000 | 37% | 57% | 6.2% |
+| The same, without the crash of its unreplicated standby, which left every pool stale | 80,000 | 86% | 9% | 4.7% |
+| The same, once a failed request excuses nothing after a replacement serves its host | 80,000 | 89% | 10% | 0.7% |
+
+The loads of 80,000 effects have about as many workflows in flight for each step as `certification`, which permits 5% to pass. No certification of a replicated engine was run.

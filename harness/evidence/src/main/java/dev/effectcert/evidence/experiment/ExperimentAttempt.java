@@ -18,9 +18,6 @@ import java.util.Optional;
  * @param records from the start of the experiment to its end
  */
 public record ExperimentAttempt(Experiment experiment, Status status, String cause, List<EvidenceRecord> records) {
-    /** An experiment that neither lands nor is inapplicable gets this many attempts. */
-    public static final int MAX_COUNT = 6;
-
     /** An action may meet no traffic by chance, so an experiment is waived only after this many inapplicable attempts. */
     public static final int MIN_INAPPLICABLE_COUNT = 2;
     /** A point may be missed by chance too, so an optional experiment is given up only after this many undisturbed attempts. */

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 /** Says when an experiment gets a further attempt on its cell. Every method is a pure function. */
 public final class RetryRules {
     public static final int MAX_TRACE_ATTEMPTS = 3;
+    private static final int MAX_ATTEMPTS = 6;
 
     /** {@code isErased} tells whether a host of the attempt's cell has exited since. */
     public record Outcome(Experiment experiment, Status status, boolean isErased) {}
@@ -58,6 +59,6 @@ public final class RetryRules {
     private static boolean isOpen(List<Status> statuses) {
         return !statuses.contains(Status.LANDED)
                 && Collections.frequency(statuses, Status.INAPPLICABLE) < ExperimentAttempt.MIN_INAPPLICABLE_COUNT
-                && statuses.size() < ExperimentAttempt.MAX_COUNT;
+                && statuses.size() < MAX_ATTEMPTS;
     }
 }

@@ -117,7 +117,6 @@ public final class ExperimentJudge {
                 .map(ExperimentAttempt::experiment)
                 .filter(experiment -> findingsById.containsKey(experiment.computeId()))
                 .forEach(experiment -> attempts.putIfAbsent(experiment, List.of()));
-        IntermittentMessages intermittentMessages = new IntermittentMessages(attempts.values());
         SortedMap<String, ExperimentResult> results = new TreeMap<>();
         attempts.forEach((experiment, ownAttempts) -> {
             String id = experiment.computeId();
@@ -126,8 +125,7 @@ public final class ExperimentJudge {
                     new ExperimentResult(
                             id,
                             experiment,
-                            planned.getOrDefault(experiment, false)
-                                    && !intermittentMessages.waivesExperiment(ownAttempts),
+                            planned.getOrDefault(experiment, false),
                             ownAttempts,
                             findingsById.getOrDefault(id, List.of())));
         });
